@@ -30,7 +30,7 @@ and X42) are refusals, unknown outcomes, intended behaviour or upgrade steps. It
 | X36 | Unfilled columns are read after a restore | Fixed |
 | X37 | `DELETE` and `INSERT` lose hidden values; an inserted NULL or default of another version is replaced | The first is fixed within a transaction, and otherwise known. **Open:** the second |
 | X38 | A column change fails healthy SQL | Partly fixed; the rest is known |
-| X39 | A service that does not declare a table does not hold back its contract | **Open** |
+| X39 | A service that does not declare a table does not hold back its contract | Fixed for SQL that a process has run; see [the entry](bug-undeclared-service-loses-columns.md) |
 | X40 | Messages of 0.1.0 become dead letters | Fixed for a crash; known for a restore |
 | X43 | No online backup; a changed cache starts empty; discards are final | Intended |
 | X44 | Roles do not isolate applications, or a node from them | The node's certificate is known; the rest is intended |

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** Ships column changes with {@code apply}, while builds of several versions run their own SQL. */
 class SqlTableChangeTest {
@@ -193,6 +194,45 @@ class SqlTableChangeTest {
       assertThat(runRefused("apply " + cluster.writeManifest(RENAMED)))
           .contains("build=0 does not declare table=products");
     }
+  }
+
+  @Test
+  void holdsContractUntilServiceThatUsesTableDeclaresIt() throws Exception {
+    startCluster(3);
+    String query = "SELECT title FROM products WHERE id = 1";
+    try (Phasegate reports = createReportsBuilder("1").connect()) {
+      assertThat(executeUntilAccepted(reports, query)).containsExactly("acme 0");
+      cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
+      waitForStatus("service=reports uses without declaring it");
+      cluster.nodes.runSuccessfully("resume products");
+      waitForStatus("service=reports uses without declaring it");
+    }
+    // Neither the next leader nor the next process has seen the query.
+    cluster.nodes.stopNode(waitForStatus("coordinator-\\d"));
+    try (Phasegate restarted = createReportsBuilder("1").connect()) {
+      cluster.nodes.runSuccessfully(
+          "apply --revert-window 0s " + cluster.writeManifest(NewestBuild.PRODUCTS));
+      assertThat(executeUntilAccepted(restarted, query)).containsExactly("acme 0");
+    }
+    try (Phasegate unused = createReportsBuilder("2").sqlTable(RENAMED).connect()) {
+      waitForColumns("id", "price", "name", "brand", "model", "cents");
+    }
+  }
+
+  @Test
+  void contractsTableThatOtherServiceDoesNotUse() throws Exception {
+    startCluster(1);
+    try (Phasegate reports = createReportsBuilder("1").connect()) {
+      assertThat(executeUntilAccepted(reports, "SELECT 1 AS products")).containsExactly("1");
+      cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
+      waitForColumns("id", "price", "name");
+    }
+  }
+
+  private Phasegate.Builder createReportsBuilder(String buildName) {
+    PGSimpleDataSource dataSource = new PGSimpleDataSource();
+    dataSource.setUrl(cluster.server.getUri());
+    return cluster.createBuilder(buildName).service("reports").dataSource(dataSource);
   }
 
   @Test

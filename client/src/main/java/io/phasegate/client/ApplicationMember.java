@@ -1,6 +1,7 @@
 package io.phasegate.client;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.SqlStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.operation.ClientMetrics;
 import io.phasegate.internal.client.operation.EpochTracker;
@@ -68,6 +69,13 @@ record ApplicationMember(
   public void handleRefusal(Failure refusal) {
     epochs.refuseOperations(refusal);
     admission.completeExceptionally(new PhasegateException(refusal));
+  }
+
+  @Override
+  public void addTableUses(Heartbeat.Builder heartbeat) {
+    if (stores.getAll().get(StoreKind.TABLE) instanceof SqlStore table) {
+      heartbeat.addAllUndeclaredTables(table.listUndeclaredTables());
+    }
   }
 
   @Override

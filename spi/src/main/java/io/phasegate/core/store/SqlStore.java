@@ -2,6 +2,7 @@ package io.phasegate.core.store;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.SortedMap;
 
 /** A table in a SQL database, on which an application also runs its own transactions. */
@@ -13,4 +14,12 @@ public interface SqlStore extends TableStore {
    */
   SqlSession openSqlSession(Connection connection, SortedMap<String, Integer> versions)
       throws SQLException;
+
+  /**
+   * Returns the SQL tables of the adopted state that the statements of a session have named, and
+   * that its {@code versions} lack. Does not block.
+   */
+  default List<String> listUndeclaredTables() {
+    return List.of();
+  }
 }

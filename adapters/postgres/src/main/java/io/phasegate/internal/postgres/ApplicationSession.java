@@ -131,12 +131,10 @@ final class ApplicationSession implements SqlSession {
           .append(header.getClusterId())
           .append(' ');
     }
-    TaggedSql tagged =
-        StatementTagger.tagStatements(
-            CopyColumnList.addColumnList(sql, driverConnection, versions),
-            comment.append("*/").toString(),
-            driverConnection.getStandardConformingStrings());
-    return ProcedureCalls.addSchemaProperty(tagged, driverConnection);
+    return ProcedureCalls.addSchemaProperty(
+        table.buildStatements.tagStatements(
+            sql, comment.append("*/").toString(), driverConnection, versions),
+        driverConnection);
   }
 
   private String formatVersions() {

@@ -46,6 +46,7 @@ abstract class PostgresStore implements FencedStore {
   private final HeapScanner scanner = new HeapScanner();
   private volatile @Nullable Catalog cachedCatalog;
   private volatile boolean hasAdoptedState;
+  private volatile FleetState adoptedState = FleetState.getDefaultInstance();
 
   /** {@code serverSurvey} is {@link ServerSurvey#readHighestEpoch} of the store's URL. */
   PostgresStore(
@@ -72,8 +73,13 @@ abstract class PostgresStore implements FencedStore {
   @Override
   public final void adoptState(FleetState state) {
     hasAdoptedState = true;
+    adoptedState = state;
     recovery.recordAdoptedState(state);
     database.forbidSchemaCreation();
+  }
+
+  final FleetState getAdoptedState() {
+    return adoptedState;
   }
 
   @Override

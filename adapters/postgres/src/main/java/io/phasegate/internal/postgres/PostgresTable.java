@@ -51,6 +51,7 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   final CheckedConnections checkedConnections = new CheckedConnections();
   private final RowReads reads = new RowReads();
   private final SqlTableColumns sqlTables;
+  final BuildStatements buildStatements = new BuildStatements(this::getAdoptedState);
   final ColumnReadiness columnReadiness;
   final PrimaryLeases primaryLeases;
 
@@ -211,6 +212,11 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   public SqlSession openSqlSession(Connection connection, SortedMap<String, Integer> versions)
       throws SQLException {
     return new ApplicationSession(this, connection, versions);
+  }
+
+  @Override
+  public List<String> listUndeclaredTables() {
+    return buildStatements.undeclaredTables.listTables();
   }
 
   @Override

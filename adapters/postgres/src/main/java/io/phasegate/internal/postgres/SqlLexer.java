@@ -8,8 +8,8 @@ import org.postgresql.core.Parser;
 
 /** Splits SQL into statements and tokens, by the driver's rules for quotes and comments. */
 final class SqlLexer {
-  /** A word in upper case, or the first character of anything else, and its offset in the SQL. */
-  record Token(String text, int offset) {}
+  /** A word in upper case, or the first character of anything else, and its range in the SQL. */
+  record Token(String text, int offset, int endOffset) {}
 
   /** A statement that starts at {@code offset}, directly after the previous semicolon. */
   record LexedStatement(int offset, List<Token> tokens) {}
@@ -46,6 +46,34 @@ final class SqlLexer {
     return statements;
   }
 
+  /** Returns the empty string if {@code index} is out of range. */
+  static String getText(List<Token> tokens, int index) {
+    return index >= 0 && index < tokens.size() ? tokens.get(index).text() : "";
+  }
+
+  /** Returns whether {@code token} is a word or a quoted identifier. */
+  static boolean isName(Token token) {
+    return token.text().equals("\"") || Parser.isIdentifierStartChar(token.text().charAt(0));
+  }
+
+  /** Returns the identifier of {@code token} as the catalog has it. */
+  static String readName(String sql, Token token) {
+    return token.text().equals("\"")
+        ? sql.substring(token.offset() + 1, Math.max(token.offset() + 1, token.endOffset() - 1))
+        : foldCase(sql.substring(token.offset(), token.endOffset()));
+  }
+
+  /** In UTF-8, the server folds only the letters of ASCII. */
+  private static String foldCase(String word) {
+    char[] characters = word.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] >= 'A' && characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
+
   private static boolean createsRoutine(LexedStatement statement) {
     return statement.tokens().stream()
         .limit(4)
@@ -62,9 +90,9 @@ final class SqlLexer {
       int end = findLastIndex(characters, start, standardConformingStrings) + 1;
       boolean isComment = (first == '-' || first == '/') && end > start + 1;
       if (Parser.isIdentifierStartChar(first)) {
-        tokens.add(new Token(sql.substring(start, end).toUpperCase(Locale.ROOT), start));
+        tokens.add(new Token(sql.substring(start, end).toUpperCase(Locale.ROOT), start, end));
       } else if (!isComment && !Character.isWhitespace(first)) {
-        tokens.add(new Token(String.valueOf(first), start));
+        tokens.add(new Token(String.valueOf(first), start, Math.min(end, sql.length())));
       }
       start = end;
     }

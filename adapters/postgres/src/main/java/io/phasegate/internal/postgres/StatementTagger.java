@@ -1,5 +1,7 @@
 package io.phasegate.internal.postgres;
 
+import static io.phasegate.internal.postgres.SqlLexer.getText;
+
 import io.phasegate.core.store.SqlSession.Property;
 import io.phasegate.core.store.SqlSession.TaggedSql;
 import io.phasegate.internal.postgres.SqlLexer.Token;
@@ -28,12 +30,16 @@ final class StatementTagger {
    */
   static TaggedSql tagStatements(String sql, String comment, boolean standardConformingStrings)
       throws SQLException {
+    return tagStatements(sql, SqlLexer.splitStatements(sql, standardConformingStrings), comment);
+  }
+
+  static TaggedSql tagStatements(
+      String sql, List<SqlLexer.LexedStatement> statements, String comment) throws SQLException {
     StringBuilder text = new StringBuilder();
     Set<Property> properties = EnumSet.noneOf(Property.class);
     int copiedLength = 0;
     boolean setsTransactionMode = false;
-    for (SqlLexer.LexedStatement statement :
-        SqlLexer.splitStatements(sql, standardConformingStrings)) {
+    for (SqlLexer.LexedStatement statement : statements) {
       if (properties.contains(Property.ENDS_TRANSACTION)) {
         throw new SQLException(
             "statement=ROLLBACK must be the last of its string, because the later ones would commit",
@@ -110,10 +116,6 @@ final class StatementTagger {
         properties.add(Property.SELECTS_ALL_COLUMNS);
       }
     }
-  }
-
-  private static String getText(List<Token> tokens, int index) {
-    return index >= 0 && index < tokens.size() ? tokens.get(index).text() : "";
   }
 
   private static SQLException createRefusal(String command) {

@@ -50,12 +50,12 @@ class ColumnLimitsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "every build sees the added column", withExceptions = SQLException.class)
-  void joinsTableThatHasNameOfAddedColumn() throws Exception {
-    executeSql("CREATE TABLE sellers AS SELECT 1 id, 'Ann' AS name");
+  @ExpectedToFail(value = "nothing records a query", withExceptions = SQLException.class)
+  void keepsColumnThatClientWithoutLibraryReads() throws Exception {
     applyChange(columns -> columns.renameColumn("title", "name"));
-    assertThat(executeAs(1, "SELECT name FROM items JOIN sellers USING (id)"))
-        .containsExactly("Ann");
+    assertThat(executeSql("SELECT title FROM items")).containsExactly("a");
+    contractOldestVersion();
+    assertThat(executeSql("SELECT title FROM items")).containsExactly("a");
   }
 
   @Test

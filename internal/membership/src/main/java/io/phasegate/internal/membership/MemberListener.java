@@ -31,4 +31,7 @@ public interface MemberListener {
 
   /** Adds the processes that a node has heard since its previous heartbeat or report. */
   default void addHeardProcesses(Heartbeat.Builder heartbeat) {}
+
+  /** Adds the undeclared tables of an application to a heartbeat or a report. */
+  default void addTableUses(Heartbeat.Builder heartbeat) {}
 }

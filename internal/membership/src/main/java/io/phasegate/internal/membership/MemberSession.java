@@ -297,6 +297,7 @@ public final class MemberSession {
     barrier.warmUpPeerCheck();
     Heartbeat.Builder heartbeat = barrier.createReport().toBuilder();
     listener.addHeardProcesses(heartbeat);
+    listener.addTableUses(heartbeat);
     listener.addStatistics(heartbeat);
     return link.call(SessionMethods.HEARTBEAT, heartbeat.build());
   }
@@ -304,6 +305,7 @@ public final class MemberSession {
   private void sendReport() {
     Heartbeat.Builder report = barrier.createReport().toBuilder();
     listener.addHeardProcesses(report);
+    listener.addTableUses(report);
     link.send(SessionMethods.REPORT, report.build());
   }
 

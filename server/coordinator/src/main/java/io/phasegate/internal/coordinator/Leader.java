@@ -74,6 +74,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final HealthMonitor health;
   private final Optional<SchemaMonitor> schemaMonitor;
   private final SqlTableDriver sqlTables;
+  private final UndeclaredTableMonitor undeclaredTables;
   private final StatusReporter statusReporter;
   private final RecoveryMonitor recovery;
 
@@ -97,6 +98,7 @@ final class Leader implements MembershipListener, AutoCloseable {
             ExternalServer.listServers(context.cluster(), stores),
             nonMembers::recordAnnouncement);
     contractDelayTimer = new ContractDelayTimer(term);
+    undeclaredTables = new UndeclaredTableMonitor(term);
     barrier =
         new Barrier(
             term,
@@ -108,6 +110,7 @@ final class Leader implements MembershipListener, AutoCloseable {
             () ->
                 detector.isAdvanceBlocked()
                     || nonMembers.isAdvanceBlocked()
+                    || undeclaredTables.isProposalBlocked()
                     || !roster.listUnknownNodes(state.getMembers()).isEmpty());
     zeroCounts = new ZeroCountCollector(term, stores.getAll());
     backfillControl = new BackfillControl(term, zeroCounts, context.cluster());
@@ -166,6 +169,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     if (connections.recordProgress(connection, heartbeat)) {
       nonMembers.recordHeartbeat(connection.getMember(), heartbeat);
       links.recordHeartbeat(heartbeat);
+      undeclaredTables.recordReport(connection.getMember(), heartbeat.getUndeclaredTablesList());
       barrier.recordHeartbeat(connection.getMember(), heartbeat);
       recordLatencies(connection.getMember(), heartbeat.getLatenciesList());
       health.recordHeartbeat(connection.getMember(), heartbeat);
@@ -261,6 +265,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     nonMembers.recordRemoval(connections.removeMember(member));
     links.removeMember(member);
     barrier.removeMember(member);
+    undeclaredTables.removeMember(member);
     queues.recordConsumers(member, List.of());
   }
 
@@ -284,6 +289,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     evaluateState();
     backfill.updatePasses(backfillControl.listPasses());
     barrier.sweepShards();
+    undeclaredTables.updatePauses();
     contractDelayTimer.recordProgressIfDue();
   }
 

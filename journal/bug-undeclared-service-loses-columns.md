@@ -1,0 +1,19 @@
+# The contract dropped columns that an undeclared service used
+
+Found by a review of the documents (a model); X39. Cases: none.
+
+**How it showed.** A second service queried a table through its `DataSource` without declaring it. The contract did not wait, and its queries failed with `42703`.
+
+**Cause.** The coordinator knew a table's users only from their declarations.
+
+**Fix.** The wrapper remembers the relations that its statements name. Each heartbeat, and each confirmation of a step, lists the SQL tables among them that the build does not declare.
+The leader pauses the contract of a change that drops a column, and commits no such contract while a member reports the table.
+
+The pause is in the log, and ends only when the service declares the table or an operator resumes. Ending it with the process was rejected: a restart would contract the table before the new process had run its first query.
+Refusing the statement was rejected, because it would fail the service earlier than the contract does. Holding for every service that does not declare the table would hold forever where services have tables of their own.
+
+**What stays.** No evidence exists of SQL that has not run, or whose process ended before its next heartbeat or before the change. PostgreSQL has no trigger for a query, so a client without the library is not seen either.
+
+**Cost.** One more pass over the tokens of each statement, and up to 10,000 names in a process. A service that names the table holds the contract even if it uses no dropped column.
+
+**Tests.** `SqlTableChangeTest.holdsContractUntilServiceThatUsesTableDeclaresIt`, `UndeclaredTablesTest`. `ColumnLimitsTest.keepsColumnThatClientWithoutLibraryReads` is an expected failure.
