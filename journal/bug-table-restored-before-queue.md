@@ -1,19 +1,25 @@
-# Restoring the table, and later the queue, drops the restored messages (open)
+# Restoring the table, and later the queue, dropped the restored messages
 
 Found by an independent tester (a model), area history. Case: `table-then-queue-restore-drops-messages`.
 
-**Cause.** Between the restores, the running queue reports the messages as settled to the table, which has lost their steps. The restored messages are then acknowledged as duplicates.
-The outcome is that of restoring the table alone. Stopping both stores first avoids it.
+**Cause.** Between the restores, the running queue reported the messages as settled to the table, which had lost their steps. The restored messages were then acknowledged as duplicates.
 
-No fix was built. Each option trades it for a fault in a more common event:
+**Fix.** A recovered table shard stores the first reading of each partition as *retained* ranges too, and keeps their markers. A delivery of a recovered queue makes its retained message unsettled again,
+so exactly the steps without a marker run, and the markers then go as usual. The built-in and the PostgreSQL table do this. A queue in the table's own database needs none.
 
-| Option | Fault |
+| Rejected by reasoning | Why |
 |---|---|
 | Ignore the settled ranges after a queue's recovery | Their markers are gone, so steps take effect twice after a restore of the queue alone |
 | Make dead letters of those messages | A restore of the queue alone makes one of every message that was handled since the backup |
-| After a table's recovery, the queue never reports what was settled by then | Those markers and stored results stay for good, also after each failover of PostgreSQL that loses a commit |
-| A recovered table stores only the settled sequences for which it has a marker | One range for each message, for good |
+| Never report a sequence below the queue's position at the recovery | The markers of a whole backlog stay for good |
+| Store only the settled sequences that have a marker | A message with one step in the backup and one after it loses the second |
 
-The third is the best, if a command could release the ranges later.
+**Failed attempt.** A cursor of the built-in table does not show its own command's writes. So the first version still found a reopened message settled, and two ranges of one request
+that touched one stored range overwrote each other's union. The second fault was older, and lasted until the next resend (`TableConformance.mergesTwoRangesOfOneRequestThatTouchOneStoredRange`).
 
-**Test.** `EarlierGenerationTest.handlesBacklogOfBackupWhoseTableIsRestoredBeforeItsQueue`, expected to fail.
+**Cost.** Without a restore of the queue, some markers and their stored results stay for good: those that the backup held of messages settled since, and those of the first 10 s in which a shard handles a partition after the recovery.
+
+**Limit.** If only some table shards are recovered, an intact one still knows the message as settled. The outcome is then that of recovering those shards alone.
+
+**Tests.** `EarlierGenerationTest`: `handlesBacklogOfBackupWhoseTableIsRestoredBeforeItsQueue`, `runsEachStepOfBackupOnceInAnyOrderOfRestores`, `removesMarkersOfBacklogThatIsHandledAfterTableRestore`;
+`PostgresQueueRestoreTest.runsEachStepOnceIfTableIsRestoredBeforeQueue`.

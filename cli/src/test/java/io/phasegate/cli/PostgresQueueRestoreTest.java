@@ -96,6 +96,42 @@ class PostgresQueueRestoreTest {
   }
 
   @Test
+  void runsEachStepOnceIfTableIsRestoredBeforeQueue() throws Exception {
+    queue.enqueue(new Payment(1)).getOrThrow();
+    consumeUntil(
+        "EXISTS (SELECT FROM phasegate.messages WHERE ready_at IS NULL)",
+        ConsumerOptions.DEFAULT.withMaxAttempts(1),
+        message -> {
+          insertPaymentRow(message);
+          throw new IllegalStateException("the handler fails after its step");
+        });
+    queryQueue("UPDATE phasegate.messages SET ready_at = now(), attempt_count = 0");
+    for (int cents = 2; cents <= 5; cents++) {
+      queue.enqueue(new Payment(cents)).getOrThrow();
+    }
+    waitForHeartbeat();
+    Path tableBackup = cluster.server.createBackup(directory);
+    Path queueBackup = queueServer.createBackup(directory);
+    consumeAllMessages(this::insertPaymentRow);
+    waitForHeartbeat();
+
+    cluster.server.restoreBackup(tableBackup);
+    TestCluster.waitUntil(
+        () ->
+            !cluster
+                .executeSql("SELECT source FROM phasegate.settled_ranges WHERE end_sequence > 5")
+                .isEmpty());
+    queueServer.restoreBackup(queueBackup);
+    consumeAllMessages(this::insertPaymentRow);
+
+    assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(5);
+    assertThat(
+            cluster.executeSql(
+                "SELECT source FROM phasegate.retained_ranges WHERE end_sequence > 1"))
+        .isEmpty();
+  }
+
+  @Test
   void deadLettersMessageOfFirstReleaseThatALostDeliveryMayHaveHandled() throws Exception {
     queue.enqueue(new Payment(1)).getOrThrow();
     queue.enqueue(new Payment(2), Duration.ofDays(1)).getOrThrow();

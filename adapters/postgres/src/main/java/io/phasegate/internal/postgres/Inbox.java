@@ -4,6 +4,7 @@ import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.InboxWatermarks;
 import io.phasegate.core.store.TableRules;
 import io.phasegate.internal.postgres.KeyColumns.KeyType;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.AdvanceWatermarksResponse;
 import io.phasegate.protocol.CommitRequest;
@@ -90,6 +91,9 @@ final class Inbox {
     TableRules.checkRequest(request);
     String source = request.getSource();
     long sequence = request.getSequence();
+    if (Generations.isAboveLostDeliveries(request.getDeliveryCount())) {
+      RetainedMessages.reopenMessage(pipeline, source, sequence, computeLockId(source, 0));
+    }
     // The lock waits for the message's commits in progress, and later ones see the fence.
     pipeline.addStatement(
         Sql.of("SELECT pg_advisory_xact_lock($1)", computeLockId(source, sequence)));
@@ -182,6 +186,7 @@ final class Inbox {
       List<SettledRange> ranges = InboxWatermarks.listRanges(reported);
       // No message has sequence 0, so its lock orders the changes of the source's ranges.
       pipeline.addStatement(Sql.of("SELECT pg_advisory_xact_lock($1)", computeLockId(source, 0)));
+      RetainedMessages.addRanges(pipeline, source, ranges, reported.getReadingEnd());
       ranges.forEach(range -> pipeline.addStatement(createRangeUnion(source, range)));
       Sql removal =
           Sql.of(
@@ -190,7 +195,7 @@ final class Inbox {
             DELETE FROM phasegate.markers WHERE ctid = ANY(ARRAY(
               SELECT found.ctid FROM unnest($2, $3) settled(start_sequence, end_sequence), LATERAL (
                 SELECT ctid FROM phasegate.markers WHERE source = $1
-                  AND sequence >= start_sequence AND sequence < end_sequence LIMIT $4) found
+                  AND sequence >= start_sequence AND sequence < end_sequence AND NOT $5 LIMIT $4) found
               LIMIT $4))
             RETURNING 1)
           SELECT count(*) FROM removed
@@ -198,7 +203,8 @@ final class Inbox {
               source,
               Sql.bindLongs(ranges.stream().map(SettledRange::getStart).toList()),
               Sql.bindLongs(ranges.stream().map(SettledRange::getEnd).toList()),
-              MAX_REMOVED_MARKER_COUNT - removedCount);
+              MAX_REMOVED_MARKER_COUNT - removedCount,
+              RetainedMessages.createRetainedCondition(source, Sql.of("markers.sequence")));
       removedCount += pipeline.commitQuery(removal, row -> row.getInt(1)).get(0);
     }
     // The removal skips a marker that a concurrent conversion moves, so any removal asks for

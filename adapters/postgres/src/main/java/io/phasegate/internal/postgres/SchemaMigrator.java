@@ -37,7 +37,8 @@ record SchemaMigrator(List<String> scripts) {
                   // Unreleased
                   "column-conversion.sql",
                   "database-checks.sql",
-                  "early-recording.sql")
+                  "early-recording.sql",
+                  "retained-markers.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

@@ -27,6 +27,8 @@ final class MarkerCleanup {
   /** The average rate, over all shards, at which ranges are sent again. */
   private static final long MAX_RESENT_RANGES_PER_MILLISECOND = 20;
 
+  private record UnsentRanges(Iterator<SettledRange> ranges, long readingEnd) {}
+
   private final OperationRunner runner;
   private final Environment environment;
   private final TableStore table;
@@ -74,13 +76,17 @@ final class MarkerCleanup {
       appliedGeneration = generation;
     }
     Map<String, SettledSet> sets = new HashMap<>();
-    Map<String, Iterator<SettledRange>> newRanges = new LinkedHashMap<>();
+    Map<String, UnsentRanges> newRanges = new LinkedHashMap<>();
     for (String source : sources) {
       SettledSet settled = settlements.getSettledSet(source, generation);
       sets.put(source, settled);
       newRanges.put(
           source,
-          settled.streamNewRanges(appliedSets.getOrDefault(source, SettledSet.EMPTY)).iterator());
+          new UnsentRanges(
+              settled
+                  .streamNewRanges(appliedSets.getOrDefault(source, SettledSet.EMPTY))
+                  .iterator(),
+              settled.getReadingEnd()));
     }
     return sendRanges(generation, newRanges).thenRun(() -> appliedSets.putAll(sets));
   }
@@ -100,14 +106,18 @@ final class MarkerCleanup {
   }
 
   private CompletableFuture<Void> sendRanges(
-      long generation, Map<String, Iterator<SettledRange>> rangesBySource) {
+      long generation, Map<String, UnsentRanges> rangesBySource) {
     AdvanceWatermarksRequest.Builder request =
         AdvanceWatermarksRequest.newBuilder().setShard(shard);
     int rangeCount = 0;
-    for (Map.Entry<String, Iterator<SettledRange>> entry : rangesBySource.entrySet()) {
-      InboxWatermark.Builder watermark = InboxWatermark.newBuilder().setSource(entry.getKey());
-      for (; rangeCount < MAX_REQUEST_RANGE_COUNT && entry.getValue().hasNext(); rangeCount++) {
-        watermark.addRanges(entry.getValue().next());
+    for (Map.Entry<String, UnsentRanges> entry : rangesBySource.entrySet()) {
+      InboxWatermark.Builder watermark =
+          InboxWatermark.newBuilder()
+              .setSource(entry.getKey())
+              .setReadingEnd(entry.getValue().readingEnd());
+      Iterator<SettledRange> ranges = entry.getValue().ranges();
+      for (; rangeCount < MAX_REQUEST_RANGE_COUNT && ranges.hasNext(); rangeCount++) {
+        watermark.addRanges(ranges.next());
       }
       if (watermark.getRangesCount() > 0) {
         request.addWatermarks(watermark);

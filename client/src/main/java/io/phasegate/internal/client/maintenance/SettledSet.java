@@ -8,14 +8,16 @@ import java.util.stream.Stream;
 
 /** The settled sequences of a partition at one time, in 16 bytes for each range. Immutable. */
 final class SettledSet {
-  static final SettledSet EMPTY = new SettledSet(new long[0], new long[0]);
+  static final SettledSet EMPTY = new SettledSet(new long[0], new long[0], 0);
 
   private final long[] starts;
   private final long[] ends;
+  private final long readingEnd;
 
-  private SettledSet(long[] starts, long[] ends) {
+  private SettledSet(long[] starts, long[] ends, long readingEnd) {
     this.starts = starts;
     this.ends = ends;
+    this.readingEnd = readingEnd;
   }
 
   /** Returns the sequences of the ascending {@code ranges} that are below {@code endSequence}. */
@@ -31,7 +33,15 @@ final class SettledSet {
         ends[count - 1] = Math.min(range.getEnd(), endSequence);
       }
     }
-    return new SettledSet(Arrays.copyOf(starts, count), Arrays.copyOf(ends, count));
+    return new SettledSet(
+        Arrays.copyOf(starts, count),
+        Arrays.copyOf(ends, count),
+        ranges.isEmpty() ? 0 : ranges.get(ranges.size() - 1).getEnd());
+  }
+
+  /** Returns the end of the ranges that were read, including those that this set leaves out. */
+  long getReadingEnd() {
+    return readingEnd;
   }
 
   int getRangeCount() {

@@ -30,7 +30,7 @@ final class SettlementCollector {
   private static final long MAX_RANGES_PER_MILLISECOND = 200;
 
   /** A recovery can restore messages that were settled in an earlier {@code generation}. */
-  private record Reading(long generation, SettledSet settled, long endSequence) {}
+  private record Reading(long generation, SettledSet settled) {}
 
   private final OperationRunner runner;
   private final Environment environment;
@@ -139,7 +139,6 @@ final class SettlementCollector {
         source,
         new Reading(
             generation,
-            SettledSet.create(ranges, previous == null ? 0 : previous.endSequence()),
-            ranges.isEmpty() ? 0 : ranges.get(ranges.size() - 1).getEnd()));
+            SettledSet.create(ranges, previous == null ? 0 : previous.settled().getReadingEnd())));
   }
 }

@@ -164,6 +164,22 @@ public abstract class TableConformance extends TableRowConformance {
   }
 
   @Test
+  void mergesTwoRangesOfOneRequestThatTouchOneStoredRange() {
+    raiseFence(1, 1, 1);
+    SettledRange.Builder range = SettledRange.newBuilder();
+    sendWatermark(InboxWatermark.newBuilder().addRanges(range.setStart(5).setEnd(10)));
+
+    sendWatermark(
+        InboxWatermark.newBuilder()
+            .addRanges(range.setStart(3).setEnd(5))
+            .addRanges(range.setStart(10).setEnd(12))
+            .setReadingEnd(12));
+
+    assertThat(LongStream.range(1, 14).filter(each -> fenceDeliveries(each, 2).getSuperseded()))
+        .containsExactly(3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L);
+  }
+
+  @Test
   void mergesMoreRangesThanOneRequestRemoves() {
     raiseFence(1, 1, 1);
     List<Long> marked = List.of(1L, 1_501L, 2_999L);

@@ -3,6 +3,7 @@ package io.phasegate.internal.store.table;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.TableRules;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.store.replicated.ShardTransaction;
 import io.phasegate.internal.store.replicated.storage.Cursor;
 import io.phasegate.protocol.CacheKey;
@@ -32,11 +33,17 @@ final class Inbox {
     TableRules.checkRequest(request);
     String source = request.getSource();
     long sequence = request.getSequence();
+    boolean isReopened =
+        Generations.isAboveLostDeliveries(request.getDeliveryCount())
+            && new RetainedMessages(transaction, source).reopenMessage(sequence);
+    byte[] fenceKey = createFenceKey(source, sequence);
     FenceDeliveriesResponse.Builder response = FenceDeliveriesResponse.newBuilder();
-    if (isSuperseded(transaction, source, sequence, request.getDeliveryCount())) {
+    // The cursor of the settled ranges would not show the reopening.
+    if (isReopened
+        ? request.getDeliveryCount() < getFencedDeliveryCount(transaction, fenceKey)
+        : isSuperseded(transaction, source, sequence, request.getDeliveryCount())) {
       return response.setSuperseded(true).build();
     }
-    byte[] fenceKey = createFenceKey(source, sequence);
     if (transaction.get(fenceKey) == null) {
       getMarkerCounts(transaction).addToCount(source, 1);
     }

@@ -3,17 +3,11 @@ package io.phasegate.internal.store.table;
 import io.phasegate.core.store.InboxWatermarks;
 import io.phasegate.internal.store.replicated.Keys;
 import io.phasegate.internal.store.replicated.ShardTransaction;
-import io.phasegate.internal.store.replicated.storage.Cursor;
 import io.phasegate.protocol.InboxWatermark;
 import io.phasegate.protocol.SettledRange;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 
-/**
- * The settled sequences of one source, as ranges that do not touch. A range's key holds its end and
- * its value holds its start, so one seek finds the range of a sequence.
- */
+/** The settled sequences of one source, as ranges that do not touch. */
 record SettledMessages(ShardTransaction transaction, String source) {
   boolean containsSequence(long sequence) {
     // Most messages are above every range, and need no seek.
@@ -28,40 +22,27 @@ record SettledMessages(ShardTransaction transaction, String source) {
    * before {@code maxStart}.
    */
   List<SettledRange> listTouchingRanges(long minEnd, long maxStart, int maxCount) {
-    List<SettledRange> ranges = new ArrayList<>();
-    try (Cursor cursor =
-        transaction.openCursor(
-            createRangeKey(minEnd), Keys.getPrefixEnd(createKey(TableKeys.SETTLED_RANGE)))) {
-      while (ranges.size() < maxCount && cursor.advance()) {
-        long start = ByteBuffer.wrap(cursor.getValue()).getLong();
-        if (start > maxStart) {
-          break;
-        }
-        byte[] key = cursor.getKey();
-        ranges.add(
-            SettledRange.newBuilder()
-                .setStart(start)
-                .setEnd(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES))
-                .build());
-      }
-    }
-    return ranges;
+    return getRanges().listTouchingRanges(minEnd, maxStart, maxCount);
   }
 
-  /** Stores the union of a range and all the stored ranges that are {@code touching} it. */
-  void addRange(long start, long end, List<SettledRange> touching) {
+  /**
+   * Stores the union of a range and all the stored ranges that are {@code touching} it, and returns
+   * it.
+   */
+  SettledRange addRange(long start, long end, List<SettledRange> touching) {
     long unionStart = start;
     long unionEnd = end;
     for (SettledRange range : touching) {
-      transaction.delete(createRangeKey(range.getEnd()));
+      getRanges().deleteRange(range);
       unionStart = Math.min(unionStart, range.getStart());
       unionEnd = Math.max(unionEnd, range.getEnd());
     }
-    transaction.put(createRangeKey(unionEnd), Keys.encodeLong(unionStart));
+    getRanges().putRange(unionStart, unionEnd);
     byte[] boundKey = createKey(TableKeys.SETTLED_BOUND);
     if (unionEnd > transaction.getLong(boundKey)) {
       transaction.putLong(boundKey, unionEnd);
     }
+    return SettledRange.newBuilder().setStart(unionStart).setEnd(unionEnd).build();
   }
 
   /** Returns the ranges of a watermark that release 0.1.0 stored. Their markers may remain. */
@@ -77,8 +58,8 @@ record SettledMessages(ShardTransaction transaction, String source) {
     transaction.delete(createKey(TableKeys.LEGACY_REMOVAL_WATERMARK));
   }
 
-  private byte[] createRangeKey(long end) {
-    return Keys.concatenate(createKey(TableKeys.SETTLED_RANGE), Keys.encodeLong(end));
+  StoredRanges getRanges() {
+    return new StoredRanges(transaction, TableKeys.SETTLED_RANGE, source);
   }
 
   private byte[] createKey(char kind) {

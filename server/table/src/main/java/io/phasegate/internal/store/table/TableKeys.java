@@ -17,6 +17,10 @@ final class TableKeys {
   static final char OUTBOX_SEQUENCE = 's';
   static final char SETTLED_RANGE = 'e';
   static final char SETTLED_BOUND = 'b';
+  static final char RETAINED_RANGE = 't';
+  static final char RETENTION_FLOOR = 'x';
+  static final char RETENTION_START = 'y';
+  static final char RETENTION_END = 'z';
   static final char LEGACY_REMOVAL_WATERMARK = 'v';
   static final char LEGACY_WATERMARK = 'w';
   private static final char ROW = 'r';

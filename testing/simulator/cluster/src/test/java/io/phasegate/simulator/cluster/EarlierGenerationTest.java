@@ -3,15 +3,21 @@ package io.phasegate.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.Message;
 import io.phasegate.client.queue.QueueConsumer;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.simulator.SimulatedDisk;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a process remembers of a lost state has no effect after the recovery. */
 class EarlierGenerationTest extends RecoveryFixture {
@@ -102,7 +108,6 @@ class EarlierGenerationTest extends RecoveryFixture {
   }
 
   @Test
-  @ExpectedToFail("A restored table cannot tell the settled messages whose steps it has lost")
   void handlesBacklogOfBackupWhoseTableIsRestoredBeforeItsQueue() {
     worker.enqueuePayments(List.of(PAYMENT));
     // Its marker makes the restored table ask for the settled messages.
@@ -124,6 +129,81 @@ class EarlierGenerationTest extends RecoveryFixture {
     waitUntil(() -> countPendingMessages("payments") == 0);
 
     assertThat(worker.getBalance("alice")).isEqualTo(balance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table, queue", "table, consumer, queue", "queue, table"})
+  void runsEachStepOfBackupOnceInAnyOrderOfRestores(String order) {
+    ConsumerOptions options = OPTIONS.withSteps("first", "second");
+    worker.enqueuePayments(List.of(PAYMENT));
+    worker.handleNextMessage(
+        worker.payments,
+        options,
+        message -> runStep(message, "first").thenCompose(QueueFixture::failHandler));
+    enqueueToEachShard();
+    simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofMinutes(10)));
+    worker.enqueuePayments(List.of(PAYMENT));
+    long messageCount = countPendingMessages("payments");
+    Map<String, SimulatedDisk> images =
+        Map.of("table", createImage("table"), "queue", createImage("queue"));
+    handleMessages(options, /* remainingCount= */ 1);
+
+    for (String action : order.split(", ", -1)) {
+      if (action.equals("consumer")) {
+        handleMessages(options, /* remainingCount= */ 0);
+      } else {
+        recoverFromImage(action, images.get(action));
+      }
+    }
+    handleMessages(options, /* remainingCount= */ 0);
+
+    assertThat(worker.getBalance("first")).isEqualTo(messageCount);
+    assertThat(worker.getBalance("second")).isEqualTo(messageCount);
+  }
+
+  @Test
+  void removesMarkersOfBacklogThatIsHandledAfterTableRestore() {
+    ConsumerOptions options = OPTIONS.withSteps("first", "second");
+    simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofMinutes(10)));
+    worker.enqueuePayments(List.of(PAYMENT));
+    // Its markers make both shards learn of the settled messages right after the recovery.
+    worker.handleNextMessage(
+        worker.payments,
+        options.withRetryDelay(Duration.ofMinutes(5)),
+        message ->
+            runStep(message, "first")
+                .thenCompose(unused -> runStep(message, "second"))
+                .thenCompose(QueueFixture::failHandler));
+
+    recoverFromImage("table", createImage("table"));
+    handleMessages(options, /* remainingCount= */ 0);
+
+    assertThat(listMarkerSources()).isEmpty();
+  }
+
+  private void handleMessages(ConsumerOptions options, int remainingCount) {
+    QueueConsumer consumer =
+        worker.payments.consumeAsync(
+            options,
+            message -> runStep(message, "first").thenCompose(unused -> runStep(message, "second")));
+    simulation.runFor(remainingCount == 0 ? Duration.ofMinutes(10) : Duration.ZERO);
+    waitUntil(() -> countPendingMessages("payments") == remainingCount);
+    simulation.awaitResult(consumer.closeAsync());
+    simulation.runFor(Duration.ofSeconds(20));
+  }
+
+  private CompletableFuture<Void> runStep(Message<Payment> message, String step) {
+    return message.runStepAsync(
+        step, step, transaction -> worker.addToBalance(transaction, step, 1));
+  }
+
+  private List<String> listMarkerSources() {
+    TableStore table = cluster.getStores().getTable();
+    return IntStream.range(0, table.getShardCount())
+        .mapToObj(shard -> ListPendingWorkRequest.newBuilder().setShard(shard).build())
+        .map(request -> simulation.awaitResult(table.listPendingWork(request)))
+        .flatMap(work -> work.getInboxSourcesList().stream())
+        .toList();
   }
 
   @Test
