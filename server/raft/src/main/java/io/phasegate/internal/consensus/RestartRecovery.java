@@ -2,6 +2,7 @@ package io.phasegate.internal.consensus;
 
 import io.phasegate.internal.consensus.log.GroupLog;
 import io.phasegate.internal.consensus.protocol.GroupRequest;
+import io.phasegate.internal.consensus.protocol.GroupState;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.internal.consensus.protocol.ReplicaReport;
 import io.phasegate.internal.rpc.RpcMethod;
@@ -123,6 +124,23 @@ final class RestartRecovery {
             > reports.size() / 2;
   }
 
+  /**
+   * Counts each replica that is still in term 0 as a lost disk, once any has a log. It can have
+   * been bootstrapped again. Founding replicas in term 0 are a minority then, since a majority has
+   * voted.
+   */
+  private void markMissingLogs(List<ReplicaReport> reports) {
+    if (reports.stream().allMatch(report -> report.getPosition().getIndex() == 0)) {
+      return;
+    }
+    reports.replaceAll(
+        report -> report.getTerm() == 0 ? report.toBuilder().setDataLost(true).build() : report);
+    GroupState state = group.log().getState();
+    if (!complete && state.getTerm() == 0 && !state.getDataLost()) {
+      group.log().saveState(state.toBuilder().setDataLost(true));
+    }
+  }
+
   private void clearDataLoss() {
     group.log().saveState(group.log().getState().toBuilder().setDataLost(false));
   }
@@ -134,6 +152,7 @@ final class RestartRecovery {
         (id, call) ->
             call.handle(
                 (report, error) -> error == null ? reports.add(report) : silentNodeIds.add(id)));
+    markMissingLogs(reports);
     Optional<String> reason =
         group.host().options().restartRule().findWaitReason(reports, silentNodeIds);
     if (trusted || (reason.isEmpty() && surveyed)) {

@@ -230,6 +230,41 @@ final class RestartTest {
     cluster.verifyGroups();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void majorityThatIsBootstrappedAgainWaitsForOperator(boolean bootstrapsBoth) {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.commitValues(10);
+    cluster.runForSeconds(1);
+    cluster.stopNodes(A, B);
+    for (int node : List.of(A, B)) {
+      cluster.disks.set(node, new SimulatedDisk());
+      if (node == A || bootstrapsBoth) {
+        RaftHost.bootstrapNode(cluster.disks.get(node), cluster.getDataDirectory(node));
+      }
+    }
+    cluster.startNodes(A, B);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.findLeader()).isEmpty();
+    assertThat(cluster.getUnreadyReason(A)).contains("a majority", "trust-disk");
+    assertThat(trustDisk(cluster, A, "two machines failed")).containsExactly(0);
+    cluster.verifyGroups();
+  }
+
+  @Test
+  void minorityThatIsBootstrappedAgainCopiesItsData() {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.commitValues(10);
+    SimulatedDisk disk = new SimulatedDisk();
+    RaftHost.bootstrapNode(disk, cluster.getDataDirectory(C));
+
+    replaceDisk(cluster, C, disk);
+
+    cluster.verifyGroups();
+    assertThat(fetchReport(cluster, C).getDataLost()).isFalse();
+  }
+
   @Test
   void emptyMajorityWaitsForOperatorThenCopiesFromSurvivor() {
     SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
