@@ -9,6 +9,7 @@ import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RowWrite;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** An operator's access to one quarantined record. */
@@ -34,6 +35,32 @@ final class RecordRepair {
     Pipeline pipeline = session.pipeline();
     RecordLocator locator = RecordLocator.decode(request.getLocator(), tables.size());
     RecordTable table = tables.get(locator.tableIndex());
+    Optional<TableMapping> mapping =
+        session
+            .catalog()
+            .findDefinition(request.getFormat())
+            .map(TableDefinition::mapping)
+            .filter(rows -> rows.quoteTableName().equals(table.name()));
+    try {
+      if (request.getChangesOnlyResiduals() && mapping.isPresent()) {
+        return new ApplicationTriggers(mapping.get().toTableName())
+            .commitConversion(pipeline, () -> addRepair(session, table, locator, request));
+      }
+      Empty result = addRepair(session, table, locator, request);
+      pipeline.commit();
+      return result;
+    } catch (SQLException e) {
+      throw new PhasegateException(
+          ErrorCode.CONFLICT, SqlErrors.findFailedCondition(e).orElseThrow(() -> e));
+    }
+  }
+
+  private static Empty addRepair(
+      FencedSession session,
+      RecordTable table,
+      RecordLocator locator,
+      RepairRecordRequest request) {
+    Pipeline pipeline = session.pipeline();
     Sql keyCondition = table.matchKey(locator.key());
     Revisions.addKeyAllocation(
         pipeline,
@@ -70,12 +97,6 @@ final class RecordRepair {
       pipeline.addStatement(Sql.of("$1 WHERE $2", table.discardStatement(), keyCondition));
     }
     PendingWork.addInvalidation(pipeline, request.getInvalidationsList());
-    try {
-      pipeline.commit();
-    } catch (SQLException e) {
-      throw new PhasegateException(
-          ErrorCode.CONFLICT, SqlErrors.findFailedCondition(e).orElseThrow(() -> e));
-    }
     return Empty.getDefaultInstance();
   }
 }

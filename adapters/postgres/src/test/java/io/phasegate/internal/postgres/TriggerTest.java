@@ -14,11 +14,15 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.PendingInvalidation;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.Residual;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,6 +173,43 @@ class TriggerTest extends TableFixture {
     assertThat(executeSql("SELECT obj_description(oid) FROM pg_trigger WHERE tgname = '1'"))
         .containsExactly("kept");
     assertThat(replayInvalidations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void firesTriggersForRepairUnlessItChangesOnlyResiduals(
+      boolean changesOnlyResiduals, int expectedEventCount) throws SQLException {
+    baselineAndEnforceCarts(
+        CARTS
+            + """
+        CREATE TABLE events (name text);
+        CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO events VALUES (TG_OP); RETURN NEW; END';
+        CREATE TRIGGER audit AFTER UPDATE ON carts FOR EACH ROW EXECUTE FUNCTION log_event()
+        """);
+    Envelope withResidual =
+        OLD_RECORD.toBuilder()
+            .addResiduals(Residual.newBuilder().setVersion(2).setData(OLD_RECORD.getPayload()))
+            .build();
+    awaitResult(sendWrite(1, createPut("a", withResidual)));
+    long revision = getRow(1, "a").getRevision();
+    RepairRecordRequest request =
+        RepairRecordRequest.newBuilder()
+            .setHeader(RequestHeader.newBuilder().setEpoch(1))
+            .setFormat(FORMAT)
+            .setLocator(new RecordLocator(2, "a").encode())
+            .setExpectedRevision(revision)
+            .setReplacement(OLD_RECORD)
+            .setChangesOnlyResiduals(changesOnlyResiduals)
+            .build();
+
+    awaitResult(getStore().repairRecord(request));
+
+    assertThat(getRow(1, "a").getEnvelope()).isEqualTo(OLD_RECORD);
+    assertThat(getRow(1, "a").getRevision()).isGreaterThan(revision);
+    assertThatThrownBy(() -> awaitResult(getStore().repairRecord(request)))
+        .hasMessageContaining("CONFLICT");
+    assertThat(executeSql("TABLE events")).hasSize(expectedEventCount);
   }
 
   @Test

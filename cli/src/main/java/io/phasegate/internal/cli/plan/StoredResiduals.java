@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Blocking access to the residuals of one format in all stores. It needs no codec. */
 public record StoredResiduals(Stores stores, String format, Supplier<FleetState> stateReader) {
@@ -47,9 +48,7 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
           Long.MAX_VALUE,
           record -> {
             for (Residual residual : record.getEnvelope().getResidualsList()) {
-              parseResidual(residual).getFieldsList().stream()
-                  .map(field -> getFieldName(field.getPathList()))
-                  .distinct()
+              listFieldNames(residual)
                   .forEach(
                       field ->
                           counts
@@ -138,6 +137,7 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
                   .setLocator(record.getLocator())
                   .setExpectedRevision(record.getRevision())
                   .setReplacement(replacement)
+                  .setChangesOnlyResiduals(true)
                   .addAllInvalidations(cacheKeys)
                   .build())
           .join();
@@ -186,7 +186,7 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
                 .toList();
         List<WrittenDefault> defaults =
             data.getWrittenDefaultsList().stream()
-                .filter(written -> !fields.contains(written.getPattern().split("[.\\[]", 2)[0]))
+                .filter(written -> !fields.contains(getFieldName(written)))
                 .toList();
         if (!kept.isEmpty() || !defaults.isEmpty()) {
           ResidualData.Builder remaining = data.toBuilder().clearFields().clearDependencies();
@@ -204,6 +204,20 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
       }
     }
     return purged.build();
+  }
+
+  /** Returns the top-level fields that a purge of {@code residual} would remove. */
+  static List<String> listFieldNames(Residual residual) {
+    ResidualData data = parseResidual(residual);
+    return Stream.concat(
+            data.getFieldsList().stream().map(field -> getFieldName(field.getPathList())),
+            data.getWrittenDefaultsList().stream().map(StoredResiduals::getFieldName))
+        .distinct()
+        .toList();
+  }
+
+  private static String getFieldName(WrittenDefault written) {
+    return written.getPattern().split("[.\\[]", 2)[0];
   }
 
   private static String getFieldName(List<String> path) {

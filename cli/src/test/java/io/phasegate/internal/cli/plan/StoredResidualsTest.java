@@ -12,7 +12,28 @@ import org.junit.jupiter.api.Test;
 class StoredResidualsTest {
   record FullName(String name) {}
 
+  record Customer(String name, String currency) {}
+
   record SplitName(String first, String last, String coupon) {}
+
+  @Test
+  void listsWrittenDefaultThatAPurgeRemoves() {
+    Envelope stored =
+        Format.define("user", 1, JsonCodec.of(FullName.class))
+            .addVersion(
+                2,
+                JsonCodec.of(Customer.class),
+                old -> new Customer(old.name(), "EUR"),
+                value -> new FullName(value.name()))
+            .encode(
+                new Customer("Mary", "EUR"),
+                FormatState.newBuilder().addLiveVersions(1).setWriteVersion(1).build(),
+                null);
+
+    assertThat(StoredResiduals.listFieldNames(stored.getResiduals(0))).containsExactly("currency");
+    assertThat(StoredResiduals.removeFields(stored, 2, Set.of("currency")).getResidualsList())
+        .isEmpty();
+  }
 
   @Test
   void purgeLeavesNoCopyOfTheFieldsInDependencies() {
