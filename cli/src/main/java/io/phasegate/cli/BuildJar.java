@@ -8,15 +8,18 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
@@ -24,6 +27,7 @@ import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,16 +87,65 @@ final class BuildJar implements AutoCloseable {
   String computeBuildName() throws IOException {
     CRC32C checksum = new CRC32C();
     OutputStream output = new CheckedOutputStream(OutputStream.nullOutputStream(), checksum);
-    Files.copy(jarFile, output);
-    // A class loader ignores a library that does not exist.
-    for (Path library : libraries.stream().filter(Files::exists).toList()) {
-      try (Stream<Path> paths = Files.walk(library)) {
-        for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-          Files.copy(file, output);
+    Set<Path> visitedPaths = new HashSet<>();
+    for (Path entry : Stream.concat(Stream.of(jarFile), libraries.stream()).toList()) {
+      copyClassPathEntry(entry, output, visitedPaths);
+    }
+    return "%s@%08x".formatted(jarFile.getFileName(), checksum.getValue());
+  }
+
+  /** Copies a directory, or a jar and the entries of its {@code Class-Path} attribute. */
+  private static void copyClassPathEntry(Path entry, OutputStream output, Set<Path> visitedPaths)
+      throws IOException {
+    if (copyFiles(entry, output, visitedPaths) && Files.isRegularFile(entry)) {
+      for (Path library : listManifestLibraries(entry.toAbsolutePath().normalize())) {
+        copyClassPathEntry(library, output, visitedPaths);
+      }
+    }
+  }
+
+  /** Returns false if {@code path} was visited, or is unreadable, which a class loader ignores. */
+  private static boolean copyFiles(Path path, OutputStream output, Set<Path> visitedPaths)
+      throws IOException {
+    if (!Files.isReadable(path) || !visitedPaths.add(path.toRealPath())) {
+      return false;
+    }
+    if (Files.isRegularFile(path)) {
+      Files.copy(path, output);
+    } else if (Files.isDirectory(path)) {
+      try (Stream<Path> children = Files.list(path)) {
+        for (Path child : children.sorted().toList()) {
+          copyFiles(child, output, visitedPaths);
         }
       }
     }
-    return "%s@%08x".formatted(jarFile.getFileName(), checksum.getValue());
+    return true;
+  }
+
+  /** Omits a directory that contains {@code file}, such as ".", since it holds unrelated files. */
+  private static List<Path> listManifestLibraries(Path file) throws IOException {
+    String classPath;
+    try (JarFile jar = new JarFile(file.toFile())) {
+      classPath =
+          Objects.requireNonNullElseGet(jar.getManifest(), Manifest::new)
+              .getMainAttributes()
+              .getValue(Attributes.Name.CLASS_PATH);
+    } catch (ZipException e) {
+      // A class loader ignores a file that is no jar.
+      return List.of();
+    }
+    List<Path> paths = new ArrayList<>();
+    for (String entry : Objects.requireNonNullElse(classPath, "").split("\\s+", -1)) {
+      try {
+        URI uri = file.toUri().resolve(entry);
+        if ("file".equals(uri.getScheme()) && !file.startsWith(Path.of(uri))) {
+          paths.add(Path.of(uri));
+        }
+      } catch (IllegalArgumentException e) {
+        // An entry such as "${lib}", which a build has not expanded, names no file.
+      }
+    }
+    return paths;
   }
 
   /** Initializes the classes, and returns the formats in their static fields by name. */

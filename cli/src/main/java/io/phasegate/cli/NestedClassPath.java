@@ -30,6 +30,8 @@ final class NestedClassPath implements AutoCloseable {
         if (entry.getName().startsWith(libraryDirectory) && entry.getName().endsWith(".jar")) {
           Path file = Files.createTempFile("phasegate-library-", ".jar");
           extractedFiles.add(file);
+          // A signal ends a command without a call of close.
+          file.toFile().deleteOnExit();
           Files.write(file, jar.getInputStream(entry).readAllBytes());
           urls.add(file.toUri().toURL());
         }
