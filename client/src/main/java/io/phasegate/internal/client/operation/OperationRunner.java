@@ -46,7 +46,7 @@ public final class OperationRunner {
 
   /** Creates a runner that starts at epoch 0 and takes each later state from a store's refusal. */
   public static OperationRunner createWithoutSession(Environment environment) {
-    EpochTracker epochs = new EpochTracker(environment.nextRandomLong());
+    EpochTracker epochs = new EpochTracker(/* sessionId= */ 0);
     FenceHandler adoptFence =
         fence -> {
           epochs.adoptState(fence);

@@ -172,8 +172,13 @@ final class CoordinatorEndpoint {
           .forEach(logCommand::addEvictedNodeIds);
     } else if (command.hasRemoveFormat()) {
       return replica
-          .queryLeader(
-              leader -> leader.getRemovals().prepareFormatRemoval(command.getRemoveFormat()))
+          .queryLeader(Leader::importAllProcesses)
+          .thenCompose(imported -> imported)
+          .thenCompose(
+              unused ->
+                  replica.queryLeader(
+                      leader ->
+                          leader.getRemovals().prepareFormatRemoval(command.getRemoveFormat())))
           .thenCompose(prepared -> prepared)
           .thenCompose(unused -> replica.appendCommand(logCommand));
     } else if (command.getApply().getBuild().getCapabilitiesList().stream()

@@ -67,17 +67,7 @@ record Removals(LeaderTerm term, Stores stores, QueueMonitor queues) {
                 .formatted(build.getBuild(), build.getService(), version));
       }
     }
-    // An evicted process writes with its epoch until a step fences it, and its versions are
-    // unknown.
-    for (MemberIdentity process : members.getNonMembers().getHeardProcesses().values()) {
-      if (!members.isNodeKnown(process.getInstance())) {
-        throw new PhasegateException(
-            ErrorCode.FAILED_PRECONDITION,
-            "sessionId=%x of service=%s and build=%s runs without the coordinator, and may have version=%d; repair the network, or stop and evict it"
-                .formatted(
-                    process.getSessionId(), process.getService(), process.getBuild(), version));
-      }
-    }
+    checkNoHeardApplication("version=" + version);
     long admissionCount = state.getVersions().getAdmissionCount(format, version);
     if (check.hasAdmissionCount() && check.getAdmissionCount() != admissionCount) {
       throw new PhasegateException(
@@ -88,11 +78,28 @@ record Removals(LeaderTerm term, Stores stores, QueueMonitor queues) {
     return check.toBuilder().setAdmissionCount(admissionCount).build();
   }
 
-  /** Fails if the format is in use or has a row or message, and else removes its queues. */
+  /** An evicted process writes with its epoch until a step fences it, and its build is unknown. */
+  private void checkNoHeardApplication(String removedObject) {
+    List<MemberIdentity> processes = term.getState().getMembers().listHeardApplications();
+    if (!processes.isEmpty()) {
+      MemberIdentity process = processes.get(0);
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "sessionId=%x of service=%s and build=%s runs without the coordinator, and may have %s; repair the network, or stop and evict it"
+              .formatted(
+                  process.getSessionId(), process.getService(), process.getBuild(), removedObject));
+    }
+  }
+
+  /**
+   * Fails if the format is in use or has a row or message, and else removes its queues. Requires
+   * that the processes which shards admitted are members.
+   */
   CompletableFuture<?> prepareFormatRemoval(String format) {
     if (!FormatRemoval.checkRemovable(term.getState(), format)) {
       return CompletableFuture.allOf();
     }
+    checkNoHeardApplication("format=" + format);
     if (term.getState().getSteps().isSqlTable(format)
         && stores.getAll().get(StoreKind.TABLE) instanceof SchemaStore table) {
       return table

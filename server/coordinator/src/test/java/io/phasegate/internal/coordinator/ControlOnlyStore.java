@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** A store that has control state and record counts, but no records. */
@@ -39,6 +40,9 @@ final class ControlOnlyStore extends StubStore {
 
   /** The views of one external server share this set. */
   Set<MemberIdentity> announcedSessions = new LinkedHashSet<>();
+
+  /** Returns the future that the confirmation of a proposed state waits for. */
+  Function<FleetState, CompletableFuture<?>> confirmationDelay = state -> CompletableFuture.allOf();
 
   int quorumSize;
   long copyEpoch;
@@ -93,7 +97,12 @@ final class ControlOnlyStore extends StubStore {
   @Override
   public CompletableFuture<ConfirmProposalResponse> confirmProposal(
       ConfirmProposalRequest request) {
-    return updateShard(request.getShard(), control -> FenceRules.confirmProposal(control, request))
+    return confirmationDelay
+        .apply(request.getProposedState())
+        .thenCompose(
+            unused ->
+                updateShard(
+                    request.getShard(), control -> FenceRules.confirmProposal(control, request)))
         .thenApply(
             control ->
                 ConfirmProposalResponse.newBuilder()

@@ -17,6 +17,7 @@ import io.phasegate.internal.protocol.HistoryRequest;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ProbeReport;
+import io.phasegate.internal.protocol.RetireService;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -195,6 +196,35 @@ class VerdictTest extends FleetFixture {
     assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getWriteVersion())
         .isEqualTo(1);
 
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void linkThatFailsAfterCompleteExpandBlocksSwitchThatSessionsHaveConfirmed(int delayMillis) {
+    applications.get(1).connectToStore();
+    CompletableFuture<Void> shardAnswer = new CompletableFuture<>();
+    table.confirmationDelay =
+        proposed ->
+            proposed.getFormatsOrThrow(FORMAT).getWriteVersion() == 2
+                ? shardAnswer
+                : CompletableFuture.allOf();
+    executeCommand(createStart(FORMAT, 2));
+    waitForPhase(Phase.EXPANDED);
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(getChangeStatus().getBlockersList())
+        .as("only the shards have not confirmed the switch")
+        .isNotEmpty()
+        .allMatch(blocker -> blocker.getHost().isEmpty());
+
+    simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
+    simulation.runFor(Duration.ofMillis(delayMillis));
+    shardAnswer.complete(null);
+
+    assertBlocked("web-1", "cannot reach nodeId=cache-0");
+    assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getWriteVersion())
+        .isEqualTo(1);
     simulation.getNetwork().healPartitions();
     waitForPhase(Phase.STABLE);
   }
@@ -386,6 +416,33 @@ class VerdictTest extends FleetFixture {
     executeCommand(createHostEviction("canary"));
     assertThat(simulation.awaitResult(admin.call(AdminMethods.CHECK_DISCARD, check)).getVersion())
         .isEqualTo(3);
+  }
+
+  @Test
+  void evictedProcessThatResumesWithoutCoordinatorBlocksRetirementAndFormatRemoval() {
+    AdminCommand.Builder retire =
+        AdminCommand.newBuilder().setRetireService(RetireService.newBuilder().setService("search"));
+    AdminCommand.Builder removeFormat = AdminCommand.newBuilder().setRemoveFormat("index");
+    SimulatedApplication search =
+        startApplication("search", TestRequests.createBuild("search", "index", 1));
+    search.connectToStore();
+    search.process.pause();
+    waitForStatus(status -> status.getSessionCount() == applications.size());
+    executeCommand(retire);
+    simulation.getNetwork().partitionHosts(List.of("search"), COORDINATOR_HOSTS);
+    search.process.resume();
+    simulation.runFor(SESSION_TIMEOUT);
+
+    assertThatThrownBy(() -> executeCommand(retire))
+        .hasMessageContaining("runs without the coordinator");
+    assertThatThrownBy(() -> executeCommand(removeFormat))
+        .hasMessageContaining("runs without the coordinator");
+
+    search.process.kill();
+    simulation.runFor(SESSION_TIMEOUT);
+    executeCommand(createHostEviction("search"));
+    assertThat(executeCommand(retire).getChanged()).isFalse();
+    assertThat(executeCommand(removeFormat).getChanged()).isTrue();
   }
 
   @Test

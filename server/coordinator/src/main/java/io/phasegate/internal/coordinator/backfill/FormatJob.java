@@ -258,6 +258,7 @@ final class FormatJob {
   }
 
   void saveCheckpointIfChanged() {
+    quarantine.releaseRemovedShards(shards.keySet());
     FormatBackfill stored = context.state().getStoredBackfill(key);
     if (changedShards.isEmpty()
         && stored.getTarget().equals(checkpointTarget)

@@ -7,6 +7,7 @@ import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -73,6 +74,17 @@ final class Quarantine {
     return !stored.hasRecord()
         || stored.getRecord().getRevision() != record.getRevision()
         || stored.getRecord().getEnvelope().getVersion() != record.getVersion();
+  }
+
+  /** Releases the records of the cache shards that {@code cluster reconfigure} has removed. */
+  void releaseRemovedShards(Set<ShardId> existingShards) {
+    List<QuarantinedRecord> records =
+        getRecords().stream()
+            .filter(record -> !existingShards.contains(ShardId.of(record)))
+            .toList();
+    if (!records.isEmpty()) {
+      releaseRecords(records);
+    }
   }
 
   /** Releases the records of a shard that has nothing left to convert. */

@@ -185,9 +185,23 @@ final class ChangeCommands {
                     createRefusal(
                         "format=%s has no change to version=%d".formatted(format, targetVersion)));
     Change released = isAdvancing(change) ? release.apply(change).build() : change;
-    return released.equals(change)
-        ? describeUnchanged(change)
-        : createChanged("released a hold").setChange(changes.putChange(released));
+    AdminResult.Builder result =
+        released.equals(change)
+            ? describeUnchanged(change)
+            : createChanged("released a hold").setChange(changes.putChange(released));
+    return result.setMessage(result.getMessage() + describeEarlierHolds(change));
+  }
+
+  /** Names the holds that {@code promoted} still waits for because earlier changes have them. */
+  private String describeEarlierHolds(Change promoted) {
+    return listAdvancingChanges(promoted.getFormat()).stream()
+        .filter(change -> change.getId() < promoted.getId() && change.getHoldsCount() > 0)
+        .map(
+            change ->
+                "; the change to version=%1$d keeps holds=%2$s until `phasegate promote %3$s --to %1$d --hold HOLD`"
+                    .formatted(
+                        change.getTargetVersion(), change.getHoldsList(), change.getFormat()))
+        .collect(Collectors.joining());
   }
 
   /** Refuses a command without a version that would lift different restrictions. */

@@ -147,7 +147,7 @@ public final class ConverterRules {
         .findFirst()
         .map(
             recorded ->
-                "this build converts format=%s through versions=%s, and the recorded build=%s of the stopped service=%s through versions=%s, so that service could not start; use the same chain, or first run `phasegate retire %s`"
+                "this build converts format=%s through versions=%s, and the recorded build=%s of the stopped service=%s through versions=%s, so that service could not start; use the same chain, or first run `phasegate record-build` with that service's next build, or `phasegate retire %s`"
                     .formatted(
                         format,
                         chain,

@@ -12,6 +12,7 @@ import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.MemberStatus.Verdict;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.spi.RecordPasses;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.VersionLayout;
 import io.phasegate.protocol.WritePosition;
@@ -177,6 +178,7 @@ public final class CoordinatorState {
     }
     long timeMillis = command.getTimeMillis();
     Map<Long, List<VersionLayout>> earlierConverters = releases.getAgreedConverters();
+    List<MemberIdentity> earlierHeardProcesses = members.listHeardApplications();
     AdminResult result = AdminResult.getDefaultInstance();
     switch (command.getActionCase()) {
       case BEGIN_TERM -> {
@@ -239,6 +241,7 @@ public final class CoordinatorState {
           throw new IllegalStateException("the log has a command that this release does not know");
     }
     releases.updateWindows(earlierConverters);
+    releases.restartChecksAfterDeparture(earlierHeardProcesses);
     transitions.proposeReadyStep(timeMillis);
     return result;
   }
@@ -345,7 +348,7 @@ public final class CoordinatorState {
           case THROTTLE -> changeCommands.throttleChange(command.getThrottle());
           case EVICT ->
               fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());
-          case RETIRE_SERVICE -> fleetCommands.retireService(command.getRetireService());
+          case RETIRE_SERVICE -> fleetCommands.retireService(command.getRetireService(), encoding);
           case RECORD_BUILD -> {
             AdminResult.Builder recorded =
                 logCommand.getKeepsRecordedBuild()

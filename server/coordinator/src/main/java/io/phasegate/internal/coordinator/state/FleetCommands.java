@@ -50,11 +50,18 @@ final class FleetCommands {
         : createChanged("evicted memberCount=%d with %s".formatted(memberCount, selector));
   }
 
-  AdminResult.Builder retireService(RetireService command) {
+  AdminResult.Builder retireService(RetireService command, LogEncoding encoding) {
     String service = command.getService();
     if (members.isServiceRunning(service)) {
       throw createRefusal(
           "service=" + service + " has registered processes; stop or evict them first");
+    }
+    for (MemberIdentity process : members.listHeardApplications()) {
+      if (process.getService().equals(service) && !encoding.isLegacy()) {
+        throw createRefusal(
+            "sessionId=%x of service=%s runs without the coordinator; repair the network, or stop and evict it"
+                .formatted(process.getSessionId(), service));
+      }
     }
     return members.forgetService(service)
         ? createChanged("retired service=" + service)

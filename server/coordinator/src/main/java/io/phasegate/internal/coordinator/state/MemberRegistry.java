@@ -78,6 +78,13 @@ public final class MemberRegistry {
     return nonMembers;
   }
 
+  /** Returns the application processes that a store has heard although they are not members. */
+  public List<MemberIdentity> listHeardApplications() {
+    return nonMembers.getHeardProcesses().values().stream()
+        .filter(process -> !isNodeKnown(process.getInstance()))
+        .toList();
+  }
+
   public int countApplicationSessions() {
     return members.size() - nodes.size();
   }

@@ -9,6 +9,7 @@ import io.phasegate.internal.protocol.RevertWindow;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.protocol.StartChange;
 import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.VersionLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,8 +70,10 @@ final class Releases {
     boolean changed = members.recordBuild(build);
     if (changed) {
       recordRevert(build);
-      // A promotion approves the builds of its time, which a deployment alone can have reverted.
+      // While an old build runs, a deployment alone can have reverted the promoted build. Once the
+      // window runs, updateWindows sees such a revert.
       changes.listChangesInRevertWindow().stream()
+          .filter(change -> !change.getRevertWindow().getRunning())
           .filter(
               change ->
                   replacedBuilds.stream()
@@ -254,6 +257,24 @@ final class Releases {
       if (hasReplacedConverters || !window.getRunning()) {
         planner.restartChecks(change);
       }
+    }
+  }
+
+  /**
+   * Checks the stored records again if one of {@code earlierHeardProcesses} has left without a
+   * registration. Its build is unknown, and it can have written behind the scans.
+   */
+  void restartChecksAfterDeparture(List<MemberIdentity> earlierHeardProcesses) {
+    if (!encoding.isLegacy()
+        && earlierHeardProcesses.stream()
+            .map(MemberIdentity::getSessionId)
+            .anyMatch(
+                sessionId ->
+                    !members.getNonMembers().getHeardProcesses().containsKey(sessionId)
+                        && members.findMember(sessionId).isEmpty())) {
+      changes.listChangesInRevertWindow().stream()
+          .filter(change -> !steps.isSqlTable(change.getFormat()))
+          .forEach(planner::restartChecks);
     }
   }
 

@@ -12,6 +12,10 @@ public final class StaleWriterLog {
   private final Map<Long, StaleWriter> writers = new LinkedHashMap<>();
 
   public void recordRefusals(StaleWriter report) {
+    if (report.getSessionId() == 0) {
+      // The store maintenance and the commands have no session, and learn each epoch by a refusal.
+      return;
+    }
     StaleWriter previous = writers.remove(report.getSessionId());
     long previousCount = previous == null ? 0 : previous.getRefusedCount();
     writers.put(

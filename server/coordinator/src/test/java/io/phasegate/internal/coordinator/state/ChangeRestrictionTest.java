@@ -8,6 +8,7 @@ import static io.phasegate.internal.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.internal.coordinator.TestRequests;
 import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.log.NewGeneration;
@@ -265,12 +266,7 @@ class ChangeRestrictionTest extends StateFixture {
     ServiceBuild build = createRevisedBuild("first", 0);
     applyBuild(build, DAY_MILLIS);
     runReadySteps();
-    BackfillCommand.Builder checkpoint =
-        BackfillCommand.newBuilder()
-            .setFormat(RecordPasses.formatKey(RecordPasses.createCheck(build.getCapabilities(0))));
-    checkpoint.getCheckpointBuilder().setScanNumber(1).setScanFinished(true).setHadWorker(true);
-    applyCommand(LogCommand.newBuilder().setBackfill(checkpoint));
-    assertThat(state.getPlanner().isCheckRunning(listChanges().get(0))).isFalse();
+    finishFirstCheck(build);
 
     applyCommand(
         includesCoordinator
@@ -279,6 +275,61 @@ class ChangeRestrictionTest extends StateFixture {
             : LogCommand.newBuilder().setNewGeneration(NewGeneration.getDefaultInstance()));
 
     assertThat(state.getPlanner().isCheckRunning(listChanges().get(0))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heardProcessRepeatsFinishedCheckUnlessItRegisters(boolean registers) {
+    ServiceBuild build = createRevisedBuild("first", 0);
+    applyBuild(build, DAY_MILLIS);
+    runReadySteps();
+    LogCommand.Builder registration = createRegistration(7, build);
+    applyCommand(LogCommand.newBuilder().setHeardProcess(registration.getRegister().getIdentity()));
+    finishFirstCheck(build);
+
+    applyCommand(
+        registers
+            ? registration
+            : LogCommand.newBuilder().setAdmin(TestRequests.createHostEviction("web")));
+
+    assertThat(state.getPlanner().isCheckRunning(listChanges().get(0))).isEqualTo(!registers);
+  }
+
+  private void finishFirstCheck(ServiceBuild build) {
+    BackfillCommand.Builder checkpoint =
+        BackfillCommand.newBuilder()
+            .setFormat(RecordPasses.formatKey(RecordPasses.createCheck(build.getCapabilities(0))));
+    checkpoint.getCheckpointBuilder().setScanNumber(1).setScanFinished(true).setHadWorker(true);
+    applyCommand(LogCommand.newBuilder().setBackfill(checkpoint));
+    assertThat(state.getPlanner().isCheckRunning(listChanges().get(0))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"same", "corrected", "reverted"})
+  void promotionOfRunningWindowOutlastsOnlyEquivalentBuilds(String nextBuild) {
+    ServiceBuild build = createRevisedBuild("first", 0);
+    applyBuild(build, DAY_MILLIS);
+    runReadySteps();
+    executeCommand(createPromoteTo(2));
+
+    if (nextBuild.equals("reverted")) {
+      deregisterSession(registerSession(createBuild("web", "cart", 1)));
+    }
+    applyBuild(createRevisedBuild("next", nextBuild.equals("corrected") ? 1 : 0), DAY_MILLIS);
+    runReadySteps();
+
+    assertThat(listPhases("cart"))
+        .containsExactly(nextBuild.equals("same") ? Phase.MIGRATING : Phase.PENDING);
+  }
+
+  @Test
+  void promoteNamesHoldThatStartAddedToEarlierChange() {
+    applyBuild("web", DAY_MILLIS, 1, 2, 3);
+    executeCommand(createStart("cart", 3, Hold.BEFORE_EXPAND));
+
+    assertThat(executeCommand(createPromoteTo(3)).getMessage())
+        .contains("keeps holds=[BEFORE_EXPAND] until `phasegate promote cart --to 2");
+    assertThat(listChanges().get(0).getHoldsList()).containsExactly(Hold.BEFORE_EXPAND);
   }
 
   @ParameterizedTest

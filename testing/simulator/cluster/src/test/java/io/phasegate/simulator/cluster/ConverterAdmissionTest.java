@@ -169,6 +169,22 @@ class ConverterAdmissionTest extends AccountFixture {
   }
 
   @Test
+  void twoStoppedServicesChangeTheirChainAfterOneRecordsItsNextBuild() {
+    applyBuild("nightly", DUAL_BUILD);
+    applyBuild("application", DUAL_BUILD);
+    assertThatThrownBy(() -> applyBuild("application", DIRECT_BUILD))
+        .hasMessageContainingAll("service=nightly", "phasegate record-build");
+
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setRecordBuild(describeBuild(DIRECT_BUILD).toBuilder().setService("nightly")));
+    applyBuild("application", DIRECT_BUILD);
+    applyBuild("nightly", DIRECT_BUILD);
+
+    assertThat(startApplication("next", DIRECT_BUILD).get("key")).isEmpty();
+  }
+
+  @Test
   void recordedBuildWithoutTheOldestVersionRefusesNoLongerChain() {
     startApplication("running", DUAL_BUILD);
     cluster.executeCommand(
