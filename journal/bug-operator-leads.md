@@ -10,7 +10,7 @@ Leads of independent testers (models), areas operator's tools and values.
 | `worker` left a Spring Boot jar's libraries after SIGTERM | Only `close` deleted them | They are also deleted at exit | `WorkerCommandTest.terminatedWorkerLeavesNoExtractedLibrary` |
 | A worker kept its build name after a change of code | The checksum omitted linked directories and `Class-Path` | It has both, except an entry such as `.`, which can hold logs or the whole file system | `WorkerCommandTest.buildNameChangesWithLinkedDirectoryAndManifestClassPath` |
 | No command started if `PHASEGATE_JAVA_OPTIONS` selected another collector | The launcher selected one too | It then disables its own | `LauncherCollectorTest` |
-| `residuals list` omitted fields that a purge removes | It skipped written defaults | It counts them | `StoredResidualsTest.listsWrittenDefaultThatAPurgeRemoves` |
+| `residuals list` omitted fields that a purge removes | It skipped written defaults | It counts them in a column of their own | `StoredResidualsTest.listsWrittenDefaultThatAPurgeRemoves` |
 
 Two leads were no bugs, and only their messages changed:
 

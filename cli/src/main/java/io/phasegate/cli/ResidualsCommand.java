@@ -54,7 +54,7 @@ final class ResidualsCommand {
   static final class ListFields extends FormatCommand {
     @Override
     int runCommand(AdminClient admin) {
-      TextTable table = new TextTable("VERSION", "FIELD", "RECORDS");
+      TextTable table = new TextTable("VERSION", "FIELD", "RECORDS", "DEFAULTS");
       ObjectNode result = JsonNodeFactory.instance.objectNode();
       ArrayNode fields = result.putArray("fields");
       callStores((environment, stores) -> openResiduals(admin, stores).countFields())
@@ -62,12 +62,13 @@ final class ResidualsCommand {
               (version, counts) ->
                   counts.forEach(
                       (field, count) -> {
-                        table.addRow(version, field, count);
+                        table.addRow(version, field, count.recordCount(), count.defaultCount());
                         fields
                             .addObject()
                             .put("version", version)
                             .put("field", field)
-                            .put("recordCount", count);
+                            .put("recordCount", count.recordCount())
+                            .put("defaultCount", count.defaultCount());
                       }));
       printResult(result, table.formatLines());
       return ExitCode.SUCCESS;

@@ -29,18 +29,24 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Blocking access to the residuals of one format in all stores. It needs no codec. */
 public record StoredResiduals(Stores stores, String format, Supplier<FleetState> stateReader) {
   private static final String WHOLE_VALUE = "<value>";
 
+  /** The records that hold a value of a field, and those in which only its default was written. */
+  public record FieldCounts(long recordCount, long defaultCount) {
+    FieldCounts addCounts(FieldCounts other) {
+      return new FieldCounts(recordCount + other.recordCount, defaultCount + other.defaultCount);
+    }
+  }
+
   /**
    * Returns the number of records with each top-level field, by residual version. Cache replicas
    * count separately.
    */
-  public Map<Integer, Map<String, Long>> countFields() {
-    Map<Integer, Map<String, Long>> counts = new TreeMap<>();
+  public Map<Integer, Map<String, FieldCounts>> countFields() {
+    Map<Integer, Map<String, FieldCounts>> counts = new TreeMap<>();
     FleetState state = stateReader.get();
     for (ShardReader reader : listReaders(state)) {
       reader.readRecords(
@@ -48,12 +54,12 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
           Long.MAX_VALUE,
           record -> {
             for (Residual residual : record.getEnvelope().getResidualsList()) {
-              listFieldNames(residual)
+              countResidualFields(residual)
                   .forEach(
-                      field ->
+                      (field, added) ->
                           counts
                               .computeIfAbsent(residual.getVersion(), version -> new TreeMap<>())
-                              .merge(field, 1L, Long::sum));
+                              .merge(field, added, FieldCounts::addCounts));
             }
           });
     }
@@ -206,14 +212,15 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
     return purged.build();
   }
 
-  /** Returns the top-level fields that a purge of {@code residual} would remove. */
-  static List<String> listFieldNames(Residual residual) {
+  /** Counts each top-level field that a purge of {@code residual} would remove, once. */
+  static Map<String, FieldCounts> countResidualFields(Residual residual) {
     ResidualData data = parseResidual(residual);
-    return Stream.concat(
-            data.getFieldsList().stream().map(field -> getFieldName(field.getPathList())),
-            data.getWrittenDefaultsList().stream().map(StoredResiduals::getFieldName))
-        .distinct()
-        .toList();
+    Map<String, FieldCounts> counts = new TreeMap<>();
+    data.getWrittenDefaultsList()
+        .forEach(written -> counts.put(getFieldName(written), new FieldCounts(0, 1)));
+    data.getFieldsList()
+        .forEach(field -> counts.put(getFieldName(field.getPathList()), new FieldCounts(1, 0)));
+    return counts;
   }
 
   private static String getFieldName(WrittenDefault written) {

@@ -6,6 +6,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +31,8 @@ class StoredResidualsTest {
                 FormatState.newBuilder().addLiveVersions(1).setWriteVersion(1).build(),
                 null);
 
-    assertThat(StoredResiduals.listFieldNames(stored.getResiduals(0))).containsExactly("currency");
+    assertThat(StoredResiduals.countResidualFields(stored.getResiduals(0)))
+        .isEqualTo(Map.of("currency", new StoredResiduals.FieldCounts(0, 1)));
     assertThat(StoredResiduals.removeFields(stored, 2, Set.of("currency")).getResidualsList())
         .isEmpty();
   }
