@@ -12,22 +12,35 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 
 /** Finds the damage in a database's files that opening it does not. */
 final class DatabaseFiles {
   private DatabaseFiles() {}
 
-  /** Reads every block and every live blob in {@code directory}, and throws at a bad checksum. */
+  /**
+   * Reads every block and every live blob in {@code directory}, and throws at a bad checksum, or if
+   * the database ends before {@code minSequence}.
+   */
   static void verifyChecksums(
       Path directory,
       DBOptions options,
       List<ColumnFamilyDescriptor> descriptors,
-      int blobFamilyIndex)
+      int blobFamilyIndex,
+      long minSequence)
       throws RocksDBException {
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (RocksDB database =
             RocksDB.openReadOnly(options, directory.toString(), descriptors, families);
         ReadOptions readOptions = new ReadOptions()) {
+      // RocksDB takes a corrupt length in the manifest for a torn write, and opens an older state.
+      if (database.getLatestSequenceNumber() < minSequence) {
+        String message =
+            "the manifest ends at sequence=%d, below minSequence=%d"
+                .formatted(database.getLatestSequenceNumber(), minSequence);
+        throw new RocksDBException(
+            message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+      }
       database.verifyChecksum();
       // verifyChecksum omits the blob files. An iterator reads the blob of each key that it passes.
       try (RocksIterator iterator =

@@ -5,6 +5,7 @@ import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.runtime.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,9 @@ final class RocksStorage implements KeyValueStorage {
    * Records corruption found after opening, which RocksDB would not find again at the next open.
    */
   private static final String CORRUPTION_MARKER = "CORRUPT";
+
+  /** The file of a snapshot with the RocksDB sequence number that it must reach. */
+  private static final String SEQUENCE_FILE = "SEQUENCE";
 
   private static final int BULK_FAMILY_INDEX = 1;
   private static final int NORMAL_LEVEL0_FILE_COUNT = 16;
@@ -160,12 +164,16 @@ final class RocksStorage implements KeyValueStorage {
 
   @Override
   public void createSnapshot(Path snapshotDirectory) {
+    long minSequence = callDatabase(RocksDB::getLatestSequenceNumber);
     runOnDatabase(
         handle -> {
           try (Checkpoint checkpoint = Checkpoint.create(handle)) {
             checkpoint.createCheckpoint(snapshotDirectory.toString());
           }
         });
+    disk.replaceFile(
+        snapshotDirectory.resolve(SEQUENCE_FILE),
+        ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(minSequence).flip()));
     // The snapshot's files are links, so their corruption is that of this database.
     try {
       verifyChecksums(snapshotDirectory);
@@ -188,6 +196,7 @@ final class RocksStorage implements KeyValueStorage {
           new IOException(
               "the snapshot in directory=" + snapshotDirectory + " is not usable: " + e, e));
     }
+    disk.deleteRecursively(snapshotDirectory.resolve(SEQUENCE_FILE));
     closeDatabase();
     disk.deleteRecursively(getSiblingDirectory("replaced"));
     // Renaming first keeps a crash from leaving a partly deleted database.
@@ -233,7 +242,10 @@ final class RocksStorage implements KeyValueStorage {
   }
 
   private void verifyChecksums(Path snapshotDirectory) throws RocksDBException {
-    DatabaseFiles.verifyChecksums(snapshotDirectory, options, familyDescriptors, BULK_FAMILY_INDEX);
+    long minSequence =
+        disk.readFile(snapshotDirectory.resolve(SEQUENCE_FILE)).asReadOnlyByteBuffer().getLong();
+    DatabaseFiles.verifyChecksums(
+        snapshotDirectory, options, familyDescriptors, BULK_FAMILY_INDEX, minSequence);
   }
 
   private RocksDB openDatabase() {

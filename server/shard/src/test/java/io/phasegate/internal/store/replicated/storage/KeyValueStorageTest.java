@@ -253,6 +253,63 @@ class KeyValueStorageTest {
       }
     }
 
+    @Test
+    void exportsNoOlderStateOfCorruptManifest() {
+      long recordOffset = writeManifestRecord();
+      corruptRecordLength(directory.resolve("shard"), recordOffset);
+
+      assertThatThrownBy(() -> storage.createSnapshot(directory.resolve("snapshot")))
+          .hasMessageContaining("the manifest ends at");
+      reopenStorage();
+      assertThat(directory.resolve("shard.corrupt")).exists();
+    }
+
+    @Test
+    void keepsDataInsteadOfSnapshotWithCorruptManifest() {
+      long recordOffset = writeManifestRecord();
+      storage.createSnapshot(directory.resolve("snapshot"));
+      corruptRecordLength(directory.resolve("snapshot"), recordOffset);
+
+      assertThatThrownBy(() -> storage.restoreSnapshot(directory.resolve("snapshot")))
+          .hasMessageContaining("the manifest ends at");
+      assertThat(countEntries(createKey(0), createKey(20))).isEqualTo(20);
+    }
+
+    @Test
+    void exportsSnapshotWithoutWriteSinceOpening() {
+      writeBlobsAndEntries();
+      reopenStorage();
+
+      storage.createSnapshot(directory.resolve("snapshot"));
+      storage.restoreSnapshot(directory.resolve("snapshot"));
+      storage.createSnapshot(directory.resolve("second"));
+
+      assertThat(countEntries(createKey(0), createKey(5000))).isEqualTo(5000);
+    }
+
+    /** Returns the offset of the record of a flush. */
+    private long writeManifestRecord() {
+      long offset;
+      try (DiskFile file = openManifest(directory.resolve("shard"))) {
+        offset = file.getSize();
+      }
+      writeEntries(20);
+      storage.flush();
+      return offset;
+    }
+
+    /** A record starts with a checksum of 4 bytes and a little-endian length of 2. */
+    private void corruptRecordLength(Path databaseDirectory, long recordOffset) {
+      try (DiskFile file = openManifest(databaseDirectory)) {
+        file.write(recordOffset + 5, ByteBuffer.wrap(new byte[] {0x40}));
+      }
+    }
+
+    private DiskFile openManifest(Path databaseDirectory) {
+      String name = disk.readFile(databaseDirectory.resolve("CURRENT")).toStringUtf8().strip();
+      return disk.openFile(databaseDirectory.resolve(name));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {".blob", "MANIFEST"})
     void reopensEmptyIfFileIsMissing(String namePart) {
