@@ -9,7 +9,7 @@ and X42) are refusals, unknown outcomes, intended behaviour or upgrade steps. It
 | X1 | A restored group serves before it is checked | Fixed. Volume snapshots of the whole cluster are known |
 | X2, X30 | A lost majority of disks, or an asynchronous failover, loses writes, and steps can repeat | No fix: no copy of those writes remains. A former primary that cannot notice its replacement is known |
 | X3, X8 | A restart beside a stopped peer waits; a vanished machine stalls changes | Known. Otherwise an old disk could vote, or a change advance under a partition |
-| X4 | A state machine error stops a replica and the compaction of its node's log | **Open, not attempted.** A replica that skipped the command would diverge |
+| X4 | A state machine error stops a replica and the compaction of its node's log | [Partly fixed](bug-failed-command-stops-replica.md). **Open:** a command that always fails stops its group |
 | X5 | A step is decided up to 1 s into a partition | [Shortened](bug-detection-window.md); the rest is unavoidable and known |
 | X9 | A restarted PostgreSQL server waits for the coordinator | Known |
 | X10 to X12 | Errors in large runs and under overload | Known |

@@ -45,6 +45,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   private static final int MAX_HOLD_TICKS = 4;
 
   private static final Duration REOPEN_DELAY = Duration.ofSeconds(3);
+  private static final Duration COMMAND_RETRY_DELAY = Duration.ofSeconds(10);
 
   private final GroupContext group;
   private final GroupLog log;
@@ -323,6 +324,11 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
                       releasedSegment = segment;
                     }
                   });
+              if (stopReason != null
+                  && releasedSegment < segment
+                  && applier.releaseSegmentAfterFailure(segment)) {
+                releasedSegment = segment;
+              }
               boolean released = releasedSegment >= segment;
               return log.whenSynced().thenApply(synced -> released);
             },
@@ -391,6 +397,9 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     if (cause instanceof UncheckedIOException && applier.canReopenState()) {
       stop("storage failed and is being reopened: " + cause.getMessage());
       group.loop().schedule(REOPEN_DELAY, this::reopenStorage);
+    } else if (applier.canRetryFailedCommand()) {
+      stop("stopped until its failed command is retried: " + error);
+      group.loop().schedule(COMMAND_RETRY_DELAY, this::reopenStorage);
     } else {
       stop("stopped until the node restarts: " + error);
     }

@@ -35,6 +35,9 @@ final class StateApplier<R> {
   private boolean flushing;
   private boolean restoring;
 
+  /** Whether a command has thrown since the state was loaded. */
+  private boolean commandFailed;
+
   /** The applied index as the state machine knows it; it does not see entries without commands. */
   private long stateMachineIndex;
 
@@ -108,9 +111,14 @@ final class StateApplier<R> {
 
   /** Reopens the state machine and reads its index again. No flush or restore may be running. */
   CompletableFuture<Void> reopenState() {
+    commandFailed = false;
     restoring = false;
     return runInBackground(stateMachine.prepareReopen().orElseThrow())
         .thenRunAsync(this::loadState, group.loop());
+  }
+
+  boolean canRetryFailedCommand() {
+    return commandFailed && stateMachine.canRetryCommand();
   }
 
   boolean isFlushing() {
@@ -137,7 +145,12 @@ final class StateApplier<R> {
     Entry entry = log.readEntry(index);
     if (entry.getCommandsCount() > 0) {
       stateMachine.setAttachments(entry.getAttachmentsList());
-      stateMachine.applyEntry(index, entry.getCommandsList(), resultConsumer);
+      try {
+        stateMachine.applyEntry(index, entry.getCommandsList(), resultConsumer);
+      } catch (RuntimeException | Error e) {
+        commandFailed = true;
+        throw e;
+      }
       stateMachineIndex = index;
     }
   }
@@ -167,6 +180,21 @@ final class StateApplier<R> {
       return false;
     }
     log.saveState(createState(index, log.getTerm(index)));
+    log.relocateEntries(segment);
+    return true;
+  }
+
+  /**
+   * Like {@link #releaseSegment}, for a replica that a command has stopped. It keeps the unflushed
+   * entries by copying them, unless they are so many that the copies would fill the log.
+   */
+  boolean releaseSegmentAfterFailure(int segment) {
+    if (!commandFailed
+        || restoring
+        || log.countBytesAfter(flushedIndex) > group.host().options().segmentBytes() / 2) {
+      return false;
+    }
+    log.saveState(createState(flushedIndex, log.getTerm(flushedIndex)));
     log.relocateEntries(segment);
     return true;
   }

@@ -85,4 +85,12 @@ public interface StateMachine<R> {
   default Optional<Runnable> prepareReopen() {
     return Optional.empty();
   }
+
+  /**
+   * Returns whether {@link #prepareReopen} also undoes a command that has thrown any other
+   * exception, so that the replica can apply it again.
+   */
+  default boolean canRetryCommand() {
+    return false;
+  }
 }

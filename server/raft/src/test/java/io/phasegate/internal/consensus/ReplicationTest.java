@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Requests, limits, failover and compaction in a group of three whose preferred leader is node 0.
@@ -159,6 +160,49 @@ final class ReplicationTest {
 
     assertThat(awaitFailure(result).isOutcomeUnknown()).isTrue();
     assertThat(cluster.getUnreadyReason(0)).contains("stopped", "BufferUnderflowException");
+  }
+
+  @Test
+  void stoppedReplicaKeepsItsEntriesAndLetsTheLogBeCompacted() {
+    SimulatedCluster shared = new SimulatedCluster(1, 3, 2, SimulatedCluster.SMALL_LOG);
+    RaftGroup<Integer> failing = shared.nodes.get(1).groups.get(1);
+    shared.simulation.awaitResult(
+        failing.proposeCommand(ValueList.encodeCommand(7, Long.BYTES), Priority.FOREGROUND));
+    failing.proposeCommand(ByteString.EMPTY, Priority.FOREGROUND);
+    shared.runForSeconds(5);
+
+    for (int value = 0; value < 500; value++) {
+      shared.simulation.awaitResult(
+          shared
+              .getGroup(0)
+              .proposeCommand(ValueList.encodeCommand(value, 100), Priority.FOREGROUND));
+    }
+    shared.runForSeconds(20);
+
+    assertThat(
+            shared
+                .disks
+                .get(1)
+                .listNames(HostResources.getLogDirectory(shared.getDataDirectory(1))))
+        .filteredOn(name -> !name.equals("spare"))
+        .hasSizeBetween(1, 4);
+    shared.stopNodes(1);
+    shared.startNodes(1);
+    shared.runForSeconds(5);
+    assertThat(shared.nodes.get(1).states.get(1).values).containsExactly(7L);
+    assertThat(shared.nodes.get(1).groups.get(1).findUnreadyReason().orElse(""))
+        .contains("BufferUnderflowException");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A replica cannot know that the command fails on every other, so it cannot skip it")
+  void groupServesAfterCommandThatAlwaysThrows() {
+    cluster.getGroup(0).proposeCommand(ByteString.EMPTY, Priority.FOREGROUND);
+
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.findLeader()).isPresent();
   }
 
   @ParameterizedTest

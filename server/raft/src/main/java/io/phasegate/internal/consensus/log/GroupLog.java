@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
 
 /**
  * One group's part of the shared log. Writes are asynchronous: see {@link #whenSynced()}. Only the
@@ -139,6 +140,13 @@ public final class GroupLog {
   /** Returns the last committed entry that must be removed before {@code segment} is deleted. */
   public long findReleasedIndex(int segment) {
     return Math.min(commitIndex, index.findLastIndexThrough(segment));
+  }
+
+  /** Returns the size of the records of the entries after {@code entryIndex}. */
+  public long countBytesAfter(long entryIndex) {
+    return LongStream.rangeClosed(entryIndex + 1, getLastIndex())
+        .map(later -> index.getLocation(later).length())
+        .sum();
   }
 
   /** Copies the log to the newest segment if any entry is in {@code segment} or an older one. */

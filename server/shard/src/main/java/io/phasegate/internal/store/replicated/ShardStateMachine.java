@@ -137,6 +137,11 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   }
 
   @Override
+  public boolean canRetryCommand() {
+    return true;
+  }
+
+  @Override
   public Runnable prepareFlush() {
     return storage::flush;
   }
