@@ -8,6 +8,8 @@ Found by an independent tester (a model), area history. Case: `invalidation-back
 
 **Fix.** Both stores end a listing at 1 MiB. A shard invalidates 1,000 keys at a time, a process runs four larger replays at once, and a shard that cannot replay lists nothing.
 
-**Cost.** A shard's backlog shrinks by about 1 MiB of keys a second. While one cache group is down, each batch waits for its timeout before the next starts.
+A backlog of single keys then shrank by only 1,000 a second, so a crashed writer's invalidation waited long behind it. A shard with one of the four permits now replays up to 25 listings for each poll.
+
+**Cost.** The other shards replay at most 1,000 keys a second. While one cache group is down, each batch waits for its timeout before the next starts.
 
 **Tests.** `InvalidationReplayTest`, `TableConformance.endsListingOfInvalidationsAtSizeLimit`.

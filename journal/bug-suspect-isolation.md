@@ -15,6 +15,8 @@ The attempt of a suspect, and every last attempt, is now stored by an extension 
 Releasing the suspect during the wait was rejected: it would starve in a busy session.
 
 **Remains.** The case gives each start of the process a new poison message, which crashes it while the healthy suspect waits. That message stays pending with its last attempt, so the case now ends with 2, neither dead-lettered nor handled.
+The session cannot know which message ends it. Running the suspect beside the others is the first cause again, and running it first is impossible, because they start before it is received. Each poison message becomes a dead letter, so the wait ends when no new ones arrive
+(`QueueConsumerTest.suspectIsHandledWhileEachStartOfItsProcessGetsAnotherPoisonMessage`, expected to fail).
 
 **Cost.** A suspect pauses the session's other queues too, for up to two visibility timeouts. Each such attempt takes one more write, so with `maxAttempts` of 1 every message does.
 

@@ -34,6 +34,9 @@ final class ShardMaintenance {
   /** The keys of one shard that are invalidated at once. A replay of more is large. */
   private static final int MAX_BATCH_KEY_COUNT = 1_000;
 
+  /** After this many listings, a shard leaves its permit to the others until its next poll. */
+  private static final int MAX_BACKLOG_LISTING_COUNT = 25;
+
   private static final String INVALIDATION_JOB = "Invalidation replay";
   private static final String RELAY_JOB_PREFIX = "Outbox relay for format=";
 
@@ -107,25 +110,54 @@ final class ShardMaintenance {
                     work -> {
                       invalidationIdLimit = work.getNextInvalidationId();
                       if (listsInvalidations) {
-                        startInvalidations(work.getInvalidationsList());
+                        startInvalidations(request, work.getInvalidationsList());
                       }
                       handler.accept(work);
                     }));
   }
 
-  private void startInvalidations(List<PendingInvalidation> invalidations) {
-    pendingKeyCount = invalidations.stream().mapToInt(PendingInvalidation::getKeysCount).sum();
-    int permitCount = pendingKeyCount > MAX_BATCH_KEY_COUNT ? 1 : 0;
+  private void startInvalidations(
+      ListPendingWorkRequest request, List<PendingInvalidation> invalidations) {
+    pendingKeyCount = countKeys(invalidations);
     CacheQuorum quorum = cache;
     if (quorum != null && !invalidations.isEmpty()) {
-      startJob(
-          INVALIDATION_JOB,
-          () ->
-              largeReplayPermits.tryAcquire(permitCount)
-                  ? replayInvalidations(quorum, invalidations)
-                      .whenComplete((unused, error) -> largeReplayPermits.release(permitCount))
-                  : CompletableFuture.allOf());
+      startJob(INVALIDATION_JOB, () -> startReplay(quorum, request, invalidations));
     }
+  }
+
+  private CompletableFuture<?> startReplay(
+      CacheQuorum quorum, ListPendingWorkRequest request, List<PendingInvalidation> invalidations) {
+    int keyCount = countKeys(invalidations);
+    if (keyCount >= MAX_BATCH_KEY_COUNT && largeReplayPermits.tryAcquire()) {
+      return replayBacklog(quorum, request, invalidations, MAX_BACKLOG_LISTING_COUNT)
+          .whenComplete((unused, error) -> largeReplayPermits.release());
+    }
+    return keyCount > MAX_BATCH_KEY_COUNT
+        ? CompletableFuture.allOf()
+        : replayInvalidations(quorum, invalidations);
+  }
+
+  /** Repeats {@code request} without waiting for a poll, while its listings are large. */
+  private CompletableFuture<Empty> replayBacklog(
+      CacheQuorum quorum,
+      ListPendingWorkRequest request,
+      List<PendingInvalidation> invalidations,
+      int listingCount) {
+    if (invalidations.isEmpty()) {
+      return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+    CompletableFuture<Empty> replay = replayInvalidations(quorum, invalidations);
+    return listingCount == 1 || countKeys(invalidations) < MAX_BATCH_KEY_COUNT
+        ? replay
+        : replay
+            .thenCompose(unused -> table.listPendingWork(request))
+            .thenCompose(
+                work ->
+                    replayBacklog(quorum, request, work.getInvalidationsList(), listingCount - 1));
+  }
+
+  private static int countKeys(List<PendingInvalidation> invalidations) {
+    return invalidations.stream().mapToInt(PendingInvalidation::getKeysCount).sum();
   }
 
   private void startPendingWork(ListPendingWorkResponse work) {

@@ -46,6 +46,7 @@ final class Delivery {
   private final Map<String, String> keysByStep = new HashMap<>();
   private final Map<String, Integer> shardsByCommittedStep = new TreeMap<>();
   private final Set<Integer> stepShards = new TreeSet<>();
+  private final Set<Integer> failedShards = new TreeSet<>();
   private boolean earlierShardsKnown;
   private boolean ended;
 
@@ -200,6 +201,13 @@ final class Delivery {
     return extendLease(createExtension().addStepShards(shard)).thenRun(() -> addStepShard(shard));
   }
 
+  /**
+   * Makes later deliveries fence {@code shard}, which uses no attempt while it accepts no write.
+   */
+  synchronized void recordFailedShard(int shard) {
+    failedShards.add(shard);
+  }
+
   Settlement.Builder createExtension() {
     return createSettlement(Settlement.Action.EXTEND)
         .setDelayMillis(options.visibilityTimeout().toMillis());
@@ -218,6 +226,7 @@ final class Delivery {
             .setAttemptCount(isAttemptDeferred() ? getAttemptCount() : 0)
             .addAllStepShards(shardsByCommittedStep.values())
             .addAllStepShards(stepShards)
+            .addAllStepShards(failedShards)
             .setStepShardsComplete(earlierShardsKnown);
   }
 

@@ -20,12 +20,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an exactly-once step, with a result of type {@code R} if it has a result format. */
 final class HandlerStep<R> {
+
+  private static final Set<ErrorCode> SHARD_ERROR_CODES =
+      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT, ErrorCode.OVERLOADED);
 
   private final QueueClient client;
   private final OperationRunner runner;
@@ -60,7 +64,14 @@ final class HandlerStep<R> {
   CompletableFuture<Optional<R>> run(Function<Transaction, CompletableFuture<R>> body) {
     return runner
         .getMetrics()
-        .measureLatency(OperationType.HANDLER_STEP, () -> runUnlessCommitted(body));
+        .measureLatency(OperationType.HANDLER_STEP, () -> runUnlessCommitted(body))
+        .whenComplete(
+            (result, error) -> {
+              if (error != null
+                  && SHARD_ERROR_CODES.contains(PhasegateException.from(error).getCode())) {
+                delivery.recordFailedShard(shard);
+              }
+            });
   }
 
   private CompletableFuture<Optional<R>> runUnlessCommitted(

@@ -14,6 +14,7 @@ import io.phasegate.protocol.RowWrite;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class InvalidationReplayTest extends AccountFixture {
@@ -55,6 +56,35 @@ class InvalidationReplayTest extends AccountFixture {
     cluster.getNode("cache-2").getProcess().resume();
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(receivedKeys.size()).isEqualTo(KEY_COUNT);
+    ListPendingWorkRequest listing =
+        ListPendingWorkRequest.newBuilder().setMaxInvalidationCount(1).build();
+    assertThat(simulation.awaitResult(table.listPendingWork(listing)).getInvalidationsCount())
+        .isZero();
+  }
+
+  @Test
+  void replaysBacklogOfSingleKeysInFewerPollsThanListings() {
+    startApplication("web", OLD_BUILD);
+    TableStore table = cluster.getStores().getTable();
+    CommitRequest.Builder commit = CommitRequest.newBuilder();
+    commit.getHeaderBuilder().setEpoch(cluster.getStatus().getCommittedState().getEpoch());
+    commit
+        .addWritesBuilder()
+        .setFormat(FORMAT)
+        .setKey(findKeyInShard(0))
+        .setDelete(Empty.getDefaultInstance());
+    commit.addInvalidationsBuilder().setFormat(FORMAT).setKey("key");
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().pause());
+    for (int round = 0; round < 20; round++) {
+      Stream.generate(() -> table.commit(commit.build()))
+          .limit(500)
+          .toList()
+          .forEach(simulation::awaitResult);
+    }
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().resume());
+
+    simulation.runFor(Duration.ofSeconds(6));
+
     ListPendingWorkRequest listing =
         ListPendingWorkRequest.newBuilder().setMaxInvalidationCount(1).build();
     assertThat(simulation.awaitResult(table.listPendingWork(listing)).getInvalidationsCount())

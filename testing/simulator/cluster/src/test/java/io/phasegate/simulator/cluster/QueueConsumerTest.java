@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueueConsumerTest extends QueueFixture {
   private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
@@ -236,6 +237,52 @@ class QueueConsumerTest extends QueueFixture {
 
     assertThat(handledCount).hasValue(5);
     assertThat(simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10))).hasSize(1);
+  }
+
+  @Test
+  void longOutageOfTableUsesOneAttempt() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    List<SimulatedNode> tableNodes =
+        cluster.getNodes().stream().filter(node -> node.getId().startsWith("table")).toList();
+    tableNodes.forEach(node -> node.getProcess().pause());
+    worker.payments.consumeAsync(
+        OPTIONS.withMaxAttempts(2),
+        message ->
+            message.runOnceAsync(
+                "alice", transaction -> worker.addToBalance(transaction, "alice", 1)));
+    simulation.runFor(Duration.ofMinutes(3));
+
+    tableNodes.forEach(node -> node.getProcess().resume());
+    waitUntil(() -> countPendingMessages("payments") == 0);
+
+    assertThat(worker.getBalance("alice")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("A suspect waits for the running handlers, and one of them ends the process")
+  void suspectIsHandledWhileEachStartOfItsProcessGetsAnotherPoisonMessage() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    for (int startCount = 0; startCount < 6; startCount++) {
+      simulation.awaitResult(worker.receipts.enqueueAsync(PAYMENT)).getOrThrow();
+      Worker<Payment> started = new Worker<>(DUAL_BUILD);
+      CompletableFuture<Void> poisonStarted = new CompletableFuture<>();
+      started.receipts.consumeAsync(
+          OPTIONS.withMaxAttempts(1),
+          message -> {
+            poisonStarted.complete(null);
+            return new CompletableFuture<>();
+          });
+      simulation.awaitResult(poisonStarted);
+      // The first crash makes it a suspect. Every later run would succeed at once.
+      CompletableFuture<Void> handlerEnd =
+          startCount == 0 ? new CompletableFuture<>() : CompletableFuture.allOf();
+      started.payments.consumeAsync(OPTIONS.withMaxAttempts(2), message -> handlerEnd);
+      simulation.runFor(Duration.ofSeconds(1));
+      started.process.kill();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(countPendingMessages("payments")).isZero();
   }
 
   @Test

@@ -1,0 +1,15 @@
+# An outage of the table made dead letters of healthy messages
+
+An independent tester (a model) read it from the code; the test reproduces it.
+
+**Cause.** A step whose read failed recorded no shard, so each redelivery ran the handler again and used an attempt.
+
+**Fix.** A step that ends with `UNAVAILABLE`, `TIMEOUT` or `OVERLOADED` lists its shard in the settlement. The next delivery must fence that shard first, which uses no attempt.
+
+**Rejected.** Counting no such failure at all: a message that always times out would never become a dead letter. So the first failure counts, as does each one on a shard that accepts the fence and refuses the commit.
+
+**No bug.** A lost response to `receive` uses an attempt other than the last. The queue cannot tell it from a crash in the handler without a second write for every message, and the handler still runs before any dead letter.
+
+**Cost.** One more write for the redelivery after such a failure.
+
+**Test.** `QueueConsumerTest.longOutageOfTableUsesOneAttempt`.
