@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ final class RemovalQueues {
   private WriteOrder highestOrder = WriteOrder.getDefaultInstance();
   private final long capacity;
   private volatile int maxQueuedCount;
+  private final Set<Integer> silentPeerIndexes = ConcurrentHashMap.newKeySet();
 
   RemovalQueues(int peerCount, long capacity, LongSupplier streamIdSource) {
     this.capacity = capacity;
@@ -55,7 +58,27 @@ final class RemovalQueues {
 
   /** A full queue accepts removals too, so the replica must store no further entries. */
   boolean isFull() {
-    return maxQueuedCount >= capacity;
+    return maxQueuedCount >= (silentPeerIndexes.isEmpty() ? getNearlyFullCount() : capacity);
+  }
+
+  /**
+   * Returns whether the queues should get no removal that an eviction can replace. That of a silent
+   * peer shrinks only after a listing of all keys, so writes continue in its remaining space.
+   */
+  boolean isStalled() {
+    return maxQueuedCount >= getNearlyFullCount() && !silentPeerIndexes.isEmpty();
+  }
+
+  void setPeerSilent(int peerIndex, boolean isSilent) {
+    if (isSilent) {
+      silentPeerIndexes.add(peerIndex);
+    } else {
+      silentPeerIndexes.remove(peerIndex);
+    }
+  }
+
+  private long getNearlyFullCount() {
+    return capacity * 3 / 4;
   }
 
   /** Returns whether removals that can wait should, so that the queues do not become full. */

@@ -93,6 +93,7 @@ final class RemovalSender {
             (peerStartNumber, error) -> {
               peerAnswers =
                   error == null && memory.getElapsedNanos() - startNanos < MAX_ANSWER_NANOS;
+              queues.setPeerSilent(peerIndex, !peerAnswers);
               boolean isUrgent =
                   error == null && recordAcknowledgement(batch, peerStartNumber.getValue());
               eventLoop.schedule(isUrgent ? Duration.ZERO : SEND_INTERVAL, this::sendNextBatch);

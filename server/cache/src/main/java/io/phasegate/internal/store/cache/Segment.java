@@ -290,7 +290,13 @@ final class Segment {
       log.removeExpiredEntries(
           nowNanos,
           entry -> {
-            if (entry.getField(Field.KEY_HASH) != protectedKeyHash) {
+            if (entry.getField(Field.KEY_HASH) == protectedKeyHash) {
+              return;
+            }
+            if (removalQueues.isStalled()) {
+              // A full segment may evict any entry, and the peers need no word of an eviction.
+              evictEntry(entry);
+            } else {
               deleteEntry(entry);
             }
           });

@@ -11,6 +11,7 @@ import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Removal;
 import io.phasegate.protocol.RemovalBatch;
@@ -24,6 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemovalSenderTest {
   private static final int REMOVAL_COUNT = 160_000;
@@ -67,7 +70,42 @@ class RemovalSenderTest {
   }
 
   @Test
-  void refusesWritesUntilFullQueueHasSpace() {
+  void expiryBurstInFullCacheLeavesSpaceInQueueOfSilentPeer() {
+    Simulation simulation = new Simulation(1);
+    ReplicaMemory memory =
+        new ReplicaMemory(
+            simulation.startProcess("cache-1"), MemoryLayout.create(16 << 20, 8 << 20, 1 << 30), 1);
+    RemovalQueues queues = memory.getRemovalQueues();
+    for (int index = 0; index < 2 * queues.getCapacity(); index++) {
+      storeEntry(memory, "expiring-" + index, 0).setExpiry(1_000_000_000);
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    queues.setPeerSilent(0, true);
+
+    for (int index = 0; index < 1_000; index++) {
+      storeEntry(memory, "large-" + index, 30_000);
+    }
+
+    assertThat(queues.countRemovals(0)).isPositive();
+    assertThat(queues.isFull()).isFalse();
+  }
+
+  private static StoredEntry storeEntry(ReplicaMemory memory, String name, int payloadBytes) {
+    EntryKey key = EntryKey.of("login", ByteString.copyFromUtf8(name));
+    Envelope envelope =
+        Envelope.newBuilder()
+            .setVersion(1)
+            .setPayload(ByteString.copyFrom(new byte[payloadBytes]))
+            .build();
+    return memory
+        .getSegment(key)
+        .storeEntry(
+            key, null, new EntryContent(1, envelope, /* tableBacked= */ false, ByteString.EMPTY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesWritesUntilFullQueueHasSpace(boolean isPeerSilent) {
     SimulatedProcess process = new Simulation(1).startProcess("cache-1");
     ReplicaMemory memory =
         new ReplicaMemory(process, MemoryLayout.create(16 << 20, 64 << 20, 1 << 30), 1);
@@ -86,7 +124,8 @@ class RemovalSenderTest {
     Supplier<EntryReply> sender =
         () -> operations.runCommand(EntryBatch.getDefaultInstance(), command.build(), 0);
     RemovalQueues queues = memory.getRemovalQueues();
-    LongStream.range(0, queues.getCapacity())
+    queues.setPeerSilent(0, isPeerSilent);
+    LongStream.range(0, isPeerSilent ? queues.getCapacity() : queues.getCapacity() * 3 / 4)
         .forEach(unused -> queues.addRemoval(Removal.getDefaultInstance()));
 
     assertThatThrownBy(sender::get).hasMessageContaining("OVERLOADED");
