@@ -9,6 +9,8 @@ Independent testers (models) read these from the code. Each test below reproduce
 | A replica counted zero, restarted and copied an unconverted entry, and the contract followed | A count of zero was final | The counts continue, and the higher `copy_epoch` of the source discards the earlier ones of its group | `BarrierTest.contractCountsCacheReplicaAgainThatHasCopiedSinceItsCountOfZero` |
 | A paused replica was evicted, missed a contract and resumed. The next restart of a peer lost every entry of the format | It evicted its unreadable entries, which hid those of the third replica | It takes its peers' conversions (`ContractedEntries`), and a copy prefers the write version | `CacheCopyTest.copiesConvertedEntryInsteadOfThatOfReplicaWhichMissedContract` |
 
+The check of `cache replace` took an answer after 700 ms for none. It now waits 5 s, and the command's repetitions share it (`CacheCopyTest.replacementWaitsForCopyThatSlowReplicaReports`). So a silent peer delays the command by 5 s.
+
 **Cost.** Each built-in cache replica is counted every 2 s throughout a migration, and a contract can take one more count.
 
 **No bug.** A replica that restarts while a peer refuses connections is ready without copying from the third. Two replicas have then lost their memory, and they may have acknowledged a later

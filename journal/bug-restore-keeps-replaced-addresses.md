@@ -6,5 +6,5 @@
   A restore of only the coordinator keeps them, because the replacements still run.
 - **Failed attempt.** Clearing the replaced addresses sent applications with an earlier file to the former nodes, when only the coordinator and the table were restored
   (`restore-forgets-cache-addresses`).
-- **Cost.** A coordinator whose file still has a former address needs the corrected file before it is restored together with a store.
+- **Regression.** A restore beside a running cache [waited for its former addresses](bug-restore-waits-for-former-cache.md).
 - **Test.** `RecoveryTest.fullRestoreUsesTheCacheAddressesOfTheClusterFile`, `ChangeRestrictionTest.fullRestoreKeepsReplacedAddressesInTheMap`.

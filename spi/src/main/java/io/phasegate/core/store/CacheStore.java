@@ -6,6 +6,7 @@ import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.protocol.FleetState;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,15 @@ public interface CacheStore extends FencedStore {
   @Internal
   default CompletableFuture<?> checkReplacement(String nodeId, Address address) {
     return CompletableFuture.allOf();
+  }
+
+  /**
+   * Returns the fence of the replica at {@code address}, which has epoch 0 after a restart. Fails
+   * if none answers, or if the store has no nodes to replace.
+   */
+  @Internal
+  default CompletableFuture<FleetState> probeFence(Address address) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException("address=" + address));
   }
 
   /**

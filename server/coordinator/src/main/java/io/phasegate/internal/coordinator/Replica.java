@@ -1,6 +1,7 @@
 package io.phasegate.internal.coordinator;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.core.store.CacheStore;
@@ -26,6 +27,7 @@ import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -50,6 +52,11 @@ final class Replica implements CommandLog {
   private @Nullable Leader leader;
   private long leadershipChangeCount;
   private volatile @Nullable String recoveryWaitReason;
+
+  /**
+   * The log's recovery ID at the first command after the confirmed start, which follows a restore.
+   */
+  private volatile @Nullable Integer startRecoveryId;
 
   Replica(
       NodeContext context,
@@ -127,6 +134,9 @@ final class Replica implements CommandLog {
   }
 
   private void handleAppliedCommand() {
+    if (startRecoveryId == null && group.isStartConfirmed()) {
+      startRecoveryId = replicatedState.getLogRecoveryId();
+    }
     if (leader != null && replicatedState.isSuspended()) {
       handleLeadershipChange(/* isLeader= */ true);
     } else if (leader != null) {
@@ -146,8 +156,11 @@ final class Replica implements CommandLog {
     }
   }
 
+  /** A process can reveal more of the restore later, but another recovery term is another event. */
   private CompletableFuture<Boolean> checkFullRestore() {
+    Integer restoreId = startRecoveryId;
     return host.isRestoredWithoutTrust()
+            && (restoreId == null || restoreId == replicatedState.getLogRecoveryId())
         ? FenceSurvey.isAnyStoreSuspended(stores)
         : CompletableFuture.completedFuture(false);
   }
@@ -162,19 +175,20 @@ final class Replica implements CommandLog {
             .setWitnessedEpoch(replicatedState.getState().getWitnessedEpoch())
             .setSkipsLostEpochs(true);
     FleetState ownState = replicatedState.getState().getSteps().getCommittedState();
+    StoreConfig cache = context.cluster().stores().get(StoreKind.CACHE);
+    List<NodeConfig> cacheNodes = cache == null ? List.of() : cache.nodes();
     checkFullRestore()
         .thenCompose(
-            isFullRestore -> {
-              StoreConfig cache = context.cluster().stores().get(StoreKind.CACHE);
-              if (isFullRestore && cache != null) {
-                cache
-                    .nodes()
-                    .forEach(
-                        node -> recovery.putCacheAddresses(node.id(), node.address().toString()));
+            isFullRestore ->
+                FenceSurvey.readHighestFence(stores, cacheNodes, ownState, isFullRestore))
+        .thenAccept(
+            result -> {
+              recovery.setFence(result.fence());
+              if (result.usesFileAddresses()) {
+                cacheNodes.forEach(
+                    node -> recovery.putCacheAddresses(node.id(), node.address().toString()));
               }
-              return FenceSurvey.readHighestFence(stores, ownState, isFullRestore);
             })
-        .thenAccept(recovery::setFence)
         .thenCompose(
             unused ->
                 recovery.getWitnessedEpoch() > recovery.getFence().getEpoch()

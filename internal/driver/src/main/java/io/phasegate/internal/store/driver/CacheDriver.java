@@ -13,7 +13,6 @@ import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.rpc.RpcMethod;
-import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
@@ -21,8 +20,12 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.RecoveryStateRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,12 +41,13 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
   private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(5);
 
-  /** The operator's client repeats its command after 1 s, and then ignores the earlier refusal. */
-  private static final Duration COPY_CHECK_TIMEOUT = Duration.ofMillis(700);
-
   private static final int MAX_PENDING_OFFER_COUNT = 16;
 
   private final Map<Integer, Semaphore> offerPermits = new ConcurrentHashMap<>();
+
+  /** The operator's client repeats its command after 1 s, so a repetition joins a slower check. */
+  private final Map<String, CompletableFuture<Void>> copyChecksByNodeId = new ConcurrentHashMap<>();
+
   private final List<AdaptiveTimeout> foregroundTimeouts;
   private final ChannelPool channelPool;
   private final StoreConfig config;
@@ -87,7 +91,23 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
             })
         .thenCompose(unused -> checkOwnAddress(address))
         .thenCompose(unused -> checkMajorityAnswers())
-        .thenCompose(unused -> checkNoPeerCopies(nodeId));
+        .thenCompose(
+            unused ->
+                copyChecksByNodeId.compute(
+                    nodeId,
+                    (id, check) ->
+                        check == null || check.isDone() ? checkNoPeerCopies(id) : check));
+  }
+
+  @Override
+  public CompletableFuture<FleetState> probeFence(Address address) {
+    return channelPool
+        .getChannel(address)
+        .call(
+            StoreMethods.GET_RECOVERY_STATE,
+            RecoveryStateRequest.getDefaultInstance(),
+            CONTROL_TIMEOUT)
+        .thenApply(RecoveryState::getFence);
   }
 
   /** A node finds itself in the replica map by the text of its address. */
@@ -111,32 +131,46 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
     List<String> nodeIds = config.nodes().stream().map(NodeConfig::id).toList();
     int replacedShard = nodeIds.indexOf(nodeId);
     int firstShard = replacedShard - replacedShard % getReplicaCount();
-    return Futures.collectResults(
-            IntStream.range(firstShard, firstShard + getReplicaCount())
-                .mapToObj(
-                    shard ->
-                        routes
-                            .channels()
-                            .get(shard)
-                            .call(
-                                CacheMethods.IS_COPY_COMPLETE,
-                                Empty.getDefaultInstance(),
-                                COPY_CHECK_TIMEOUT)
-                            .handle((answer, error) -> Optional.ofNullable(answer)))
-                .toList())
-        .thenAccept(
-            answers -> {
-              int copyingIndex = answers.indexOf(Optional.of(BoolValue.of(false)));
-              if (copyingIndex >= 0
-                  && answers
-                      .get(replacedShard - firstShard)
-                      .equals(Optional.of(BoolValue.of(true)))) {
-                throw new PhasegateException(
-                    ErrorCode.FAILED_PRECONDITION,
-                    "nodeId=%s is still copying the entries of nodeId=%s, for which every replica of the group must answer; repeat the command afterwards"
-                        .formatted(nodeIds.get(firstShard + copyingIndex), nodeId));
-              }
-            });
+    List<CompletableFuture<Optional<Boolean>>> calls =
+        IntStream.range(firstShard, firstShard + getReplicaCount())
+            .mapToObj(this::readCopyComplete)
+            .toList();
+    List<CompletableFuture<?>> checks = new ArrayList<>();
+    for (int index = 0; index < calls.size(); index++) {
+      String peerId = nodeIds.get(firstShard + index);
+      checks.add(
+          peerId.equals(nodeId)
+              ? CompletableFuture.allOf()
+              // The replaced node is often silent, so its answer is awaited only if it matters.
+              : calls
+                  .get(index)
+                  .thenCompose(
+                      answer ->
+                          answer.orElse(true)
+                              ? CompletableFuture.allOf()
+                              : calls
+                                  .get(replacedShard - firstShard)
+                                  .thenAccept(source -> checkNotSource(source, nodeId, peerId))));
+    }
+    return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Completes with empty if the replica does not answer. */
+  private CompletableFuture<Optional<Boolean>> readCopyComplete(int shard) {
+    return routes
+        .channels()
+        .get(shard)
+        .call(CacheMethods.IS_COPY_COMPLETE, Empty.getDefaultInstance(), BACKGROUND_TIMEOUT)
+        .handle((answer, error) -> Optional.ofNullable(answer).map(BoolValue::getValue));
+  }
+
+  private static void checkNotSource(Optional<Boolean> hasEntries, String nodeId, String peerId) {
+    if (hasEntries.orElse(false)) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "nodeId=%s is still copying the entries of nodeId=%s, for which every replica of the group must answer; repeat the command afterwards"
+              .formatted(peerId, nodeId));
+    }
   }
 
   /** A seal that one group cannot store would stop every other group, and every later step. */

@@ -38,6 +38,7 @@ public final class CacheNode implements NodeService {
   private final ReplicaFence fence;
   private final StartNumbers startNumbers = new StartNumbers();
   final ReplicaRecovery recovery;
+  private final ReplicaAdmission admission;
   private final EntryCopier copier;
   private final NodeMember member;
   private final EventLoop controlLoop;
@@ -48,8 +49,10 @@ public final class CacheNode implements NodeService {
     this.fence = new ReplicaFence(memory, context.node(), this::restartCopying);
     this.controlLoop = context.environment().createEventLoop("cache-control");
     this.peerChannels = new ChannelPool(context.transport());
+    this.admission = new ReplicaAdmission(context, fence, peers);
     this.copier =
-        new EntryCopier(context, controlLoop, peers, peerChannels, memory, fence, startNumbers);
+        new EntryCopier(
+            context, controlLoop, peers, peerChannels, memory, fence, startNumbers, admission);
     this.recovery =
         new ReplicaRecovery(
             controlLoop,
@@ -96,6 +99,9 @@ public final class CacheNode implements NodeService {
             CacheMethods.RUN_BATCH,
             (peer, batch) -> {
               BatchHandler.checkPermission(peer::hasRole, batch);
+              if (node.fence.isRecovered()) {
+                node.admission.checkAdmitted();
+              }
               return CompletableFuture.completedFuture(batchHandler.runBatch(batch));
             });
     node.registerStoreMethods(
@@ -105,7 +111,8 @@ public final class CacheNode implements NodeService {
             node.fence,
             shard % config.replicaCount(),
             new ContractedEntries(memory, node.fence, node.copier::fetchEntries)::replaceEntries));
-    node.registerRecoveryMethods(new CopySource(memory, node.fence, node.startNumbers, peers));
+    node.registerRecoveryMethods(
+        new CopySource(memory, node.fence, node.startNumbers, peers, node.admission));
     node.registerMethod(
         CacheMethods.IS_COPY_COMPLETE, request -> BoolValue.of(memory.isCopyComplete()));
     RemovalReceiver removals = new RemovalReceiver(memory, node.fence, node.startNumbers);
@@ -233,7 +240,7 @@ public final class CacheNode implements NodeService {
   @Override
   public Optional<String> findUnreadyReason() {
     return fence.isRecovered()
-        ? copier.findUnreadyReason()
+        ? copier.findUnreadyReason().or(admission::findUnreadyReason)
         : Optional.of(ReplicaFence.UNRECOVERED_REASON);
   }
 

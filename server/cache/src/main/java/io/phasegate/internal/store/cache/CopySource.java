@@ -25,9 +25,15 @@ final class CopySource {
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
   private final List<NodeConfig> peers;
+  private final ReplicaAdmission admission;
 
   CopySource(
-      ReplicaMemory memory, ReplicaFence fence, StartNumbers startNumbers, List<NodeConfig> peers) {
+      ReplicaMemory memory,
+      ReplicaFence fence,
+      StartNumbers startNumbers,
+      List<NodeConfig> peers,
+      ReplicaAdmission admission) {
+    this.admission = admission;
     this.memory = memory;
     this.fence = fence;
     this.startNumbers = startNumbers;
@@ -115,6 +121,9 @@ final class CopySource {
                     && CacheDriver.getReplicaAddress(replicaMap, peer)
                         .toString()
                         .equals(request.getAddress()))) {
+      peers.stream()
+          .filter(peer -> peer.id().equals(request.getNodeId()))
+          .forEach(peer -> admission.recordReplacement(peer, request.getAddress()));
       throw new PhasegateException(
           ErrorCode.NOT_FOUND,
           "the cache replica map has no nodeId="
@@ -122,6 +131,7 @@ final class CopySource {
               + " with address="
               + request.getAddress());
     }
+    admission.checkNotRefused();
     startNumbers.raiseHighestNumber(request.getStartNumber());
   }
 

@@ -59,6 +59,7 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
+  private final ReplicaAdmission admission;
 
   /** The keys whose entries a removal in transit may replace, to be fetched again. */
   private final List<CopiedKey> pendingKeys = new ArrayList<>();
@@ -83,7 +84,9 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
       ChannelPool channels,
       ReplicaMemory memory,
       ReplicaFence fence,
-      StartNumbers startNumbers) {
+      StartNumbers startNumbers,
+      ReplicaAdmission admission) {
+    this.admission = admission;
     this.context = context;
     this.eventLoop = eventLoop;
     this.peers = peers;
@@ -131,6 +134,8 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
       restartRequested = false;
       peerIndex = 0;
       position = ByteString.EMPTY;
+      // Any peer may admit this replica, also while the first is silent.
+      fetchEntries(List.of());
       setState(/* awaitingCopies= */ true, COPYING_REASON);
     }
     if (pendingKeys.size() > (peerIndex == peers.size() ? 0 : MAX_PENDING_KEY_COUNT)) {
@@ -383,7 +388,10 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
 
   private <R extends MessageLite> CompletableFuture<R> callPeer(
       NodeConfig peer, RpcMethod<EntryCopyRequest, R> method, EntryCopyRequest request) {
-    return channels.getChannel(getAddress(peer)).call(method, request, CALL_TIMEOUT);
+    return channels
+        .getChannel(getAddress(peer))
+        .call(method, request, CALL_TIMEOUT)
+        .whenComplete((response, error) -> admission.recordAnswer(peer, error));
   }
 
   private Address getAddress(NodeConfig peer) {

@@ -10,6 +10,7 @@ import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.internal.store.driver.CacheMethods;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -18,8 +19,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 
 /**
  * Gives a started replica its fence and start number, from the coordinator or from all its peers,
@@ -35,6 +39,10 @@ final class ReplicaRecovery {
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
   private final Runnable recoveryListener;
+
+  /** The latest map that a peer has reported. The cluster file may lack its replacements. */
+  private final AtomicReference<CacheReplicaMap> latestMap =
+      new AtomicReference<>(CacheReplicaMap.getDefaultInstance());
 
   ReplicaRecovery(
       EventLoop eventLoop,
@@ -74,15 +82,20 @@ final class ReplicaRecovery {
     if (fence.isRecovered() || peers.isEmpty()) {
       return;
     }
-    Futures.collectResults(peers.stream().map(peer -> requestFence(peer.address())).toList())
+    List<Address> addresses = listPeerAddresses();
+    Futures.collectResults(
+            addresses.stream()
+                .map(address -> requestFence(address).thenApply(this::recordReplicaMap))
+                .toList())
         .thenApply(
             fences -> Collections.max(fences, Comparator.comparingLong(FleetState::getEpoch)))
         .thenCombine(
-            requestHighestStartNumber(),
+            requestHighestStartNumber(addresses),
             (highestFence, highestNumber) -> new ReplicaStart(highestFence, highestNumber + 1))
         .whenComplete(
             (start, error) -> {
-              if (error == null) {
+              // A replaced node may still run, but has missed the steps since.
+              if (error == null && addresses.equals(listPeerAddresses())) {
                 applyStart(start);
               } else {
                 eventLoop.schedule(RETRY_DELAY, this::recoverFromPeers);
@@ -90,13 +103,25 @@ final class ReplicaRecovery {
             });
   }
 
-  private CompletableFuture<Long> requestHighestStartNumber() {
+  private List<Address> listPeerAddresses() {
+    CacheReplicaMap replicaMap = Objects.requireNonNull(latestMap.get());
+    return peers.stream().map(peer -> CacheDriver.getReplicaAddress(replicaMap, peer)).toList();
+  }
+
+  private FleetState recordReplicaMap(FleetState peerFence) {
+    latestMap.accumulateAndGet(
+        peerFence.getCacheReplicaMap(),
+        BinaryOperator.maxBy(Comparator.comparingLong(CacheReplicaMap::getGeneration)));
+    return peerFence;
+  }
+
+  private CompletableFuture<Long> requestHighestStartNumber(List<Address> addresses) {
     return Futures.collectResults(
-            peers.stream()
+            addresses.stream()
                 .map(
-                    peer ->
+                    address ->
                         channels
-                            .getChannel(peer.address())
+                            .getChannel(address)
                             .call(
                                 CacheMethods.GET_START_NUMBER,
                                 Empty.getDefaultInstance(),

@@ -1,6 +1,7 @@
 package io.phasegate.internal.coordinator.recovery;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
@@ -30,18 +31,31 @@ public final class FenceSurvey {
   private FenceSurvey() {}
 
   /**
-   * Returns the fence epoch of the first table or queue shard that answers, which has every
-   * completed step, or 0 if none answers in time.
+   * Returns the highest fence epoch of the first shard that answers in each of the table and the
+   * queue. One store is not enough: it may be new, or restored together with the coordinator. A
+   * store that does not answer in time counts as 0.
    */
   public static CompletableFuture<Long> readFirstFenceEpoch(
       Environment environment, Stores stores, FleetState ownState) {
-    if (!ownState.hasCluster()
-        || stores.getAll().keySet().stream().allMatch(StoreKind.CACHE::equals)) {
-      return CompletableFuture.completedFuture(0L);
-    }
+    List<CompletableFuture<Long>> epochs = new ArrayList<>();
+    stores
+        .getAll()
+        .forEach(
+            (kind, store) -> {
+              if (ownState.hasCluster() && kind != StoreKind.CACHE) {
+                epochs.add(readStoreEpoch(environment, store, ownState));
+              }
+            });
+    return Futures.collectResults(epochs)
+        .thenApply(results -> results.stream().reduce(0L, Math::max));
+  }
+
+  private static CompletableFuture<Long> readStoreEpoch(
+      Environment environment, FencedStore store, FleetState ownState) {
     CompletableFuture<Long> epoch = new CompletableFuture<>();
-    visitShards(
-        stores, (store, shard) -> pollFenceEpoch(environment, store, shard, ownState, epoch));
+    for (int shard = 0; shard < store.getShardCount(); shard++) {
+      pollFenceEpoch(environment, store, shard, ownState, epoch);
+    }
     if (!epoch.isDone()) {
       environment.schedule(FIRST_FENCE_TIMEOUT, () -> epoch.complete(0L));
     }
@@ -104,28 +118,49 @@ public final class FenceSurvey {
   }
 
   /**
+   * The highest fence, and whether the cache nodes have restarted at the addresses of the cluster
+   * file.
+   */
+  public record Result(FleetState fence, boolean usesFileAddresses) {}
+
+  /**
    * Returns the highest of {@code ownState} and the shards' fences. Fails unless a quorum of each
    * store answers, and all fences belong to one cluster.
    *
-   * @param isFullRestore whether the cache nodes have the addresses of the cluster file
+   * @param isFullRestore whether the cache may have restarted at the addresses of the cluster file
    */
-  public static CompletableFuture<FleetState> readHighestFence(
-      Stores stores, FleetState ownState, boolean isFullRestore) {
+  public static CompletableFuture<Result> readHighestFence(
+      Stores stores, List<NodeConfig> cacheNodes, FleetState ownState, boolean isFullRestore) {
     CompletableFuture<FleetState> highest = CompletableFuture.completedFuture(ownState);
-    // The cache is last, because an earlier store's fence has the addresses of its replicas.
     for (StoreKind kind : stores.getAll().keySet()) {
-      highest =
-          highest.thenCompose(
-              known -> readFences(kind, stores.getStore(kind), known, isFullRestore));
+      if (kind != StoreKind.CACHE) {
+        highest = highest.thenCompose(known -> readFences(kind, stores.getStore(kind), known));
+      }
     }
-    return highest;
+    // The cache is last, because an earlier store's fence has the addresses of its replicas.
+    return stores.getAll().containsKey(StoreKind.CACHE)
+        ? highest.thenCompose(
+            known -> readCacheFences(stores.getCache(), cacheNodes, known, isFullRestore))
+        : highest.thenApply(known -> new Result(known, /* usesFileAddresses= */ false));
+  }
+
+  private static CompletableFuture<Result> readCacheFences(
+      CacheStore cache, List<NodeConfig> cacheNodes, FleetState knownState, boolean isFullRestore) {
+    return new CacheAddressSurvey(cache, cacheNodes)
+        .findRunningMap(knownState)
+        .thenCompose(
+            runningMap -> {
+              boolean usesFileAddresses = isFullRestore && runningMap.isEmpty();
+              if (!usesFileAddresses) {
+                cache.adoptReplicaMap(runningMap.orElse(knownState.getCacheReplicaMap()));
+              }
+              return readFences(StoreKind.CACHE, cache, knownState)
+                  .thenApply(fence -> new Result(fence, usesFileAddresses));
+            });
   }
 
   private static CompletableFuture<FleetState> readFences(
-      StoreKind kind, FencedStore store, FleetState knownState, boolean isFullRestore) {
-    if (store instanceof CacheStore cache && !isFullRestore) {
-      cache.adoptReplicaMap(knownState.getCacheReplicaMap());
-    }
+      StoreKind kind, FencedStore store, FleetState knownState) {
     List<CompletableFuture<RecoveryState>> calls =
         IntStream.range(0, store.getShardCount()).mapToObj(store::getRecoveryState).toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))

@@ -13,7 +13,9 @@ import io.phasegate.core.store.CacheStore;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
+import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.store.cache.CacheNode;
+import io.phasegate.internal.store.driver.CacheMethods;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
@@ -22,6 +24,7 @@ import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.protocol.WriteOrder;
+import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +69,26 @@ class CacheCopyTest extends AccountFixture {
       cluster.getNode("cache-2").restart();
       simulation.runFor(Duration.ofSeconds(5));
     }
+    endFaults();
+
+    restartReplicas();
+
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEntriesThatOneReplicaMissedAfterItSkippedRemovals(boolean isPeerStillPaused) {
+    cluster.getNode("cache-1").getProcess().pause();
+    removeOtherKeys(/* shard= */ 2);
+    if (!isPeerStillPaused) {
+      endFaults();
+    }
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    cluster.getNode("cache-1").getProcess().resume();
+    setEntries();
+    // It would deliver its missed writes after the partition.
+    oldApplications.get(1).process.kill();
     endFaults();
 
     restartReplicas();
@@ -132,6 +155,61 @@ class CacheCopyTest extends AccountFixture {
     simulation.runFor(Duration.ofMillis(100));
     replaceReplica("cache-3", "new-3");
     simulation.runFor(Duration.ofSeconds(5));
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new-1", "cache-2"})
+  void replacementWaitsForCopyThatSlowReplicaReports(String slowHost) {
+    setEntries();
+    simulation.getNetwork().partitionHosts(List.of("new-1"), List.of("cache-3"));
+    SimulatedNode copying = replaceReplica("cache-1", "new-1");
+    startReplacement("cache-2", "new-2");
+    simulation.runFor(Duration.ofSeconds(2));
+    SimulatedProcess slow =
+        (slowHost.equals("new-1") ? copying : cluster.getNode(slowHost)).getProcess();
+    slow.pause();
+    simulation.startProcess("timer").schedule(Duration.ofMillis(2_500), slow::resume);
+
+    assertThatThrownBy(() -> runReplaceCommand("cache-2", "new-2"))
+        .hasMessageContaining("nodeId=cache-1 is still copying");
+  }
+
+  @Test
+  void replacementAcknowledgesNoInvalidationBeforeTheCommand() {
+    startReplacement("cache-1", "new-1");
+    RpcChannel channel =
+        simulation.startProcess("edited").createTransport().openChannel(new Address("new-1", 7000));
+    EntryBatch.Builder batch = EntryBatch.newBuilder();
+    batch
+        .addCommandsBuilder()
+        .setKind(EntryCommand.Kind.INVALIDATE)
+        .setFormat(FORMAT)
+        .setKey(ByteString.copyFromUtf8("key"));
+
+    assertThatThrownBy(
+            () ->
+                simulation.awaitResult(
+                    channel.call(CacheMethods.RUN_BATCH, batch.build(), Duration.ofSeconds(1))))
+        .hasMessageContaining("phasegate cache replace cache-1 new-1:7000");
+    assertThat(cluster.getNodes()).allMatch(SimulatedNode::isReady);
+  }
+
+  @Test
+  void peersOfLostReplicaAreUnreadyWhileItsReplacementWaitsForTheCommand() {
+    setEntries();
+    cluster.getNode("cache-1").getProcess().kill();
+    SimulatedNode replacement = startReplacement("cache-1", "new-1");
+
+    simulation.runUntil(replacement::isReady, Duration.ofSeconds(5));
+    assertThat(List.of("cache-2", "cache-3"))
+        .allMatch(
+            id -> cluster.getNode(id).findUnreadyReason().orElse("").contains("cache replace"));
+    runReplaceCommand("cache-1", "new-1");
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(List.of(replacement, cluster.getNode("cache-2"), cluster.getNode("cache-3")))
+        .allMatch(SimulatedNode::isReady);
+    List.of("cache-2", "cache-3").forEach(this::restartNode);
     assertEntries(Optional.of(VALUE));
   }
 
@@ -228,28 +306,40 @@ class CacheCopyTest extends AccountFixture {
     simulation.runUntil(cluster.getNode(nodeId)::isReady, Duration.ofSeconds(5));
   }
 
-  private void replaceReplica(String nodeId, String host) {
+  private SimulatedNode replaceReplica(String nodeId, String host) {
+    SimulatedNode node = startReplacement(nodeId, host);
+    runReplaceCommand(nodeId, host);
+    return node;
+  }
+
+  private SimulatedNode startReplacement(String nodeId, String host) {
     ClusterConfig config = cluster.getConfig();
     StoreConfig cache = config.getStore(StoreKind.CACHE);
     NodeConfig replacement = new NodeConfig(nodeId, new Address(host, 7000), 0);
     List<NodeConfig> nodes =
         cache.nodes().stream().map(node -> node.id().equals(nodeId) ? replacement : node).toList();
-    new SimulatedNode(
-        simulation,
-        new ClusterConfig(
-            config.name(),
-            config.dataDirectory(),
-            null,
-            config.coordinator(),
-            Map.of(StoreKind.CACHE, new StoreConfig(cache.type(), 1, 3, nodes, cache.options()))),
-        replacement,
-        (context, disk) -> CacheNode.start(context));
+    SimulatedNode started =
+        new SimulatedNode(
+            simulation,
+            new ClusterConfig(
+                config.name(),
+                config.dataDirectory(),
+                null,
+                config.coordinator(),
+                Map.of(
+                    StoreKind.CACHE, new StoreConfig(cache.type(), 1, 3, nodes, cache.options()))),
+            replacement,
+            (context, disk) -> CacheNode.start(context));
     simulation.runFor(Duration.ofSeconds(1));
+    return started;
+  }
+
+  private void runReplaceCommand(String nodeId, String host) {
     cluster.executeCommand(
         AdminCommand.newBuilder()
             .setReplaceCacheReplica(
                 ReplaceCacheReplica.newBuilder()
                     .setNodeId(nodeId)
-                    .setAddress(replacement.address().toString())));
+                    .setAddress(new Address(host, 7000).toString())));
   }
 }

@@ -22,6 +22,8 @@ import io.phasegate.internal.protocol.PromoteChange;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.store.cache.CacheNode;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ConfirmStartRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
@@ -33,9 +35,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -335,6 +340,110 @@ class RecoveryTest extends RecoveryFixture {
 
     awaitRecovery();
     checkCachedRows(worker);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, false",
+    "2, false, false",
+    "3, false, false",
+    "2, true, false",
+    "2, false, true"
+  })
+  void restoreBesideRunningCacheKeepsItsReplacements(
+      int replacedCount, boolean keepsFormerNodes, boolean isBackupEarlier) {
+    Map<String, SimulatedDisk> images = createAllImages("");
+    for (int number = 1; number <= replacedCount; number++) {
+      replaceCacheNode("cache-" + number);
+      if (!keepsFormerNodes) {
+        cluster.getNode("cache-" + number).getProcess().kill();
+      }
+    }
+    if (!isBackupEarlier) {
+      images = createAllImages("");
+    }
+    images.keySet().removeIf(nodeId -> nodeId.startsWith("cache"));
+    CacheReplicaMap replicaMap = cluster.getStatus().getCommittedState().getCacheReplicaMap();
+    markRestored(images);
+
+    images.keySet().forEach(nodeId -> cluster.getNode(nodeId).getProcess().kill());
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.getStatus().getCommittedState().getCacheReplicaMap()).isEqualTo(replicaMap);
+    assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
+    checkCachedRows(worker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cacheNodeRecoversFromReplacementOfItsPeerDuringCoordinatorOutage(boolean stopsReplacement) {
+    SimulatedNode replacement = replaceCacheNode("cache-2");
+    (stopsReplacement ? replacement : cluster.getNode("cache-2")).getProcess().kill();
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+
+    cluster.getNode("cache-1").restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNode("cache-1").isReady()).isNotEqualTo(stopsReplacement);
+  }
+
+  @Test
+  void recoveryLongAfterFullRestorePausesChanges() {
+    Map<String, SimulatedDisk> images = createAllImages("");
+    markRestored(images);
+    restoreImages(images);
+    awaitRecovery();
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_EXPAND);
+    SimulatedDisk tableImage = createImage("table");
+    // Only the replica that has run since the restore has a log, so it leads.
+    List.of("coordinator-1", "coordinator-2")
+        .forEach(nodeId -> cluster.getNode(nodeId).restart(new SimulatedDisk()));
+    trustImage("table", tableImage);
+
+    List.of("coordinator-1", "coordinator-2").forEach(this::trustDiskIfWaiting);
+    awaitRecovery();
+
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPauseReason())
+        .contains("recovered from older state");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "queue"})
+  void restoredCoordinatorConfirmsNoShardBeforeItHasTheFenceOfEachStore(String restoredStore) {
+    Map<String, SimulatedDisk> images = createAllImages("coordinator");
+    images.putAll(createAllImages(restoredStore));
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_SWITCH);
+    cluster.runUntilPhase(FORMAT, Phase.EXPANDED);
+    worker.process.kill();
+    List<SimulatedNode> intactNodes =
+        cluster.getNodes().stream()
+            .filter(node -> !images.containsKey(node.getId()) && !node.getId().startsWith("cache"))
+            .toList();
+    cluster.getNodes().stream()
+        .filter(node -> !intactNodes.contains(node))
+        .forEach(node -> node.getProcess().kill());
+    intactNodes.forEach(node -> node.getProcess().pause());
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(5));
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    AtomicInteger confirmationCount = new AtomicInteger();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call ->
+                confirmationCount.addAndGet(call.request() instanceof ConfirmStartRequest ? 1 : 0));
+
+    simulation.runFor(Duration.ofMillis(2_500));
+
+    assertThat(confirmationCount).as("confirmations of the restored store").hasValue(0);
+    intactNodes.forEach(node -> node.getProcess().resume());
+    Stream.of("cache-1", "cache-2", "cache-3")
+        .map(cluster::getNode)
+        .forEach(SimulatedNode::restart);
+    awaitRecovery();
+    assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
   }
 
   private SimulatedNode replaceCacheNode(String nodeId) {
