@@ -57,6 +57,9 @@ inserts now has no known target, and only a default is replaced. That tester als
 A third tester (a model) found that an insert into another table, or those words in a literal, also hid the target (`view-insert-fails-beside-second-insert`); only views and the table itself count now.
 It also found that a quoted procedure was missed (`call-of-quoted-procedure-fails`), and that the lock evaluated a partial index's key for rows outside its predicate (`partial-unique-expression-fails-writes`).
 
+A fourth tester (a model) found that the search for an existing unique value could itself fail: for a role without `SELECT` (`unique-lock-needs-select-privilege`), and when a sequential scan evaluated the key before
+the predicate (`partial-unique-scan-fails-insert`). The value then counts as new, and is locked. Forcing the order with `CASE` would have lost the index. It costs a subtransaction without a write for each search.
+
 ## Load with faults
 
 Six clients of up to three builds checked each read against a model: updates, upserts, inserts through a view, deletions with and without a new insert, and a hot counter. Each run covered a change, its rollback,

@@ -26,3 +26,5 @@ The search is textual. It can refuse a harmless function, which a comment then e
 
 A second tester (a model) found `contract-shifts-rowtype-variable`: `SELECT * INTO` a variable of another table's type assigns by position, so the contract shifted its fields.
 Such a function now holds the contract. An added column is ignored there, so it prevents no start. Test: `ColumnTriggerTest.holdsContractForVariableThatReceivesRowByPosition`.
+
+A third tester (a model) found the same shift through `FETCH`, `FOR a, b IN` and `:=` (`contract-shifts-fetched-columns`). Cursors and row variables are now followed within a function.

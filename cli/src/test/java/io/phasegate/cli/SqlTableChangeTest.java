@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.format.SqlTable;
 import java.io.IOException;
 import java.io.StringReader;
@@ -35,6 +37,10 @@ class SqlTableChangeTest {
   private static final SqlTable ORIGINAL = SqlTable.of("products");
   private static final SqlTable RENAMED =
       ORIGINAL.addVersion(2, columns -> columns.renameColumn("title", "name"));
+
+  private static final Format<Note> NOTE = Format.define("note", 1, JsonCodec.of(Note.class));
+
+  record Note(String text) {}
 
   /** The declarations that {@code plan} reads. */
   static final class NewestBuild {
@@ -227,6 +233,46 @@ class SqlTableChangeTest {
       cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
       waitForColumns("id", "price", "name");
     }
+  }
+
+  @Test
+  void convertsRowThatTriggerInsertsForWriteOfLibrary() throws Exception {
+    startCluster(1);
+    cluster.executeSql(
+        """
+        CREATE TABLE notes (id text PRIMARY KEY, body text);
+        CREATE FUNCTION add_product() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO products (title, price) VALUES (NEW.id, 1); RETURN NULL; END';
+        CREATE TRIGGER add_product AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION add_product()
+        """);
+    cluster.nodes.runSuccessfully(
+        "baseline "
+            + cluster.writeFile(
+                "{format: note, table: notes, keyColumns: [id], baselineVersion: 1, payloadColumn: body}"));
+    cluster.nodes.runSuccessfully("enforce note");
+    SqlTable extended = ORIGINAL.addVersion(2, columns -> columns.addColumn("tag", "text", "NULL"));
+    applyBuild(extended);
+    try (Phasegate undeclared = createReportsBuilder("1").format(NOTE).connect()) {
+      undeclared.getTable(NOTE).put("a", new Note("")).getOrThrow();
+    }
+
+    cluster.executeSql(
+        """
+        CREATE OR REPLACE FUNCTION add_product() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO products (title, price, tag) VALUES (NEW.id, 1, NEW.id); RETURN NULL; END'
+        """);
+    try (Phasegate client = createReportsBuilder("2").format(NOTE).sqlTable(extended).connect();
+        Connection connection = client.getDataSource().getConnection()) {
+      client.getTable(NOTE).put("b", new Note("")).getOrThrow();
+      connection.setAutoCommit(false);
+      client.joinTransaction(connection);
+      client.getTable(NOTE).put("c", new Note("")).getOrThrow();
+      connection.commit();
+    }
+    assertThat(
+            cluster.executeSql(
+                "SELECT concat(title, tag) FROM products WHERE price = 1 ORDER BY id"))
+        .containsExactly("a", "bb", "cc");
   }
 
   private Phasegate.Builder createReportsBuilder(String buildName) {

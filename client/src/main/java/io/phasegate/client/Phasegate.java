@@ -21,6 +21,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.SqlTable;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.SqlStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.backfill.RowJob;
 import io.phasegate.internal.client.backfill.RowJobSet;
@@ -43,6 +44,7 @@ import io.phasegate.internal.membership.SessionSecrets;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.internal.spi.RecordPasses;
+import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.CacheKey;
@@ -70,6 +72,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +133,13 @@ public final class Phasegate implements AutoCloseable {
                 runner,
                 getRowCommitter(),
                 registration.getCapabilitiesList());
+    if (stores.getAll().get(StoreKind.TABLE) instanceof SqlStore table) {
+      table.declareTableVersions(
+          registration.getCapabilitiesList().stream()
+              .filter(FormatCapability::getSqlTable)
+              .collect(
+                  Collectors.toMap(FormatCapability::getFormat, SqlTableRules::getUsedVersion)));
+    }
     session.addCloseListener(queues::stopConsumers);
   }
 

@@ -3,6 +3,7 @@ package io.phasegate.core.store;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 
 /** A table in a SQL database, on which an application also runs its own transactions. */
@@ -14,6 +15,9 @@ public interface SqlStore extends TableStore {
    */
   SqlSession openSqlSession(Connection connection, SortedMap<String, Integer> versions)
       throws SQLException;
+
+  /** Sets the version of each SQL table for the triggers that the store's own writes fire. */
+  default void declareTableVersions(Map<String, Integer> versions) {}
 
   /**
    * Returns the SQL tables of the adopted state that the statements of a session have named, and

@@ -350,7 +350,7 @@ final class ApplicationSession implements SqlSession {
           catalog = table.refreshCatalog(Pipeline.createNested(connection));
         }
         try {
-          return work.run(FencedSession.openNested(connection, catalog, header));
+          return work.run(FencedSession.openNested(connection, catalog, header, versions));
         } catch (SQLException e) {
           checkSnapshotCanServe(e);
           throw e;

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** Adapts a build's SQL to tables that also have the columns of other versions. Thread-safe. */
 final class BuildStatements {
@@ -45,11 +46,19 @@ final class BuildStatements {
         return new TaggedSql(comment + replacement.get(), Set.of(Property.MAY_WRITE));
       }
     }
-    String text =
-        CopyColumnList.addColumnList(
-            hiddenColumns.projectSources(sql, statements, connection, state.get(), versions),
-            connection,
-            versions);
+    String text = hiddenColumns.projectSources(sql, statements, connection, state.get(), versions);
+    List<InsertColumnList.Insert> inserts =
+        InsertColumnList.listInserts(
+            text,
+            text.equals(sql)
+                ? statements
+                : SqlLexer.splitStatements(text, standardConformingStrings));
+    if (!inserts.isEmpty()
+        && connection.getTransactionState() != TransactionState.FAILED
+        && hiddenColumns.hasDroppedColumns(connection, state.get(), versions)) {
+      text = InsertColumnList.addColumnLists(text, inserts, connection, versions);
+    }
+    text = CopyColumnList.addColumnList(text, connection, versions);
     return text.equals(sql)
         ? StatementTagger.tagStatements(sql, statements, comment)
         : StatementTagger.tagStatements(text, comment, standardConformingStrings);

@@ -28,28 +28,25 @@ final class CopyColumnList {
     String query =
         """
         SELECT ' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')'
-        FROM (VALUES %s) build(format, version) JOIN pg_attribute ON attrelid = phasegate.find_sql_table(format)
+        FROM (VALUES %s) build(format, version) JOIN pg_attribute
+          ON phasegate.find_sql_table(format) IN (attrelid, pg_partition_root(attrelid))
         WHERE attrelid = to_regclass(%s) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
           AND attname NOT IN (SELECT hidden ->> 'name' FROM phasegate.column_changes stored,
               json_array_elements(plan::json -> CASE WHEN stored.version > build.version THEN 'added' ELSE 'dropped' END) hidden
             WHERE stored.format = build.format AND stage <> 'CONTRACTED')
         GROUP BY format
         """
-            .formatted(
-                versions.entrySet().stream()
-                    .map(
-                        entry ->
-                            "("
-                                + SqlNames.quoteLiteral(entry.getKey())
-                                + ", "
-                                + entry.getValue()
-                                + ")")
-                    .collect(Collectors.joining(", ")),
-                SqlNames.quoteLiteral(copy.group(1)));
+            .formatted(formatVersionRows(versions), SqlNames.quoteLiteral(copy.group(1)));
     try (ResultSet row = connection.execSQLQuery(query)) {
       return row.next()
           ? sql.substring(0, copy.end(1)) + row.getString(1) + sql.substring(copy.end(1))
           : sql;
     }
+  }
+
+  static String formatVersionRows(Map<String, Integer> versions) {
+    return versions.entrySet().stream()
+        .map(entry -> "(" + SqlNames.quoteLiteral(entry.getKey()) + ", " + entry.getValue() + ")")
+        .collect(Collectors.joining(", "));
   }
 }

@@ -78,6 +78,43 @@ final class HiddenColumnNames {
     return names;
   }
 
+  /**
+   * Returns whether a table may still have a column that the build's version has dropped, and the
+   * role can read the plans.
+   */
+  boolean hasDroppedColumns(
+      BaseConnection connection, FleetState state, Map<String, Integer> versions)
+      throws SQLException {
+    for (Map.Entry<String, Integer> build : versions.entrySet()) {
+      FormatState table =
+          state.getFormatsOrDefault(build.getKey(), FormatState.getDefaultInstance());
+      for (ColumnChange change : table.getColumnChangesList()) {
+        Attempt attempt = new Attempt(build.getKey(), change.getStartEpoch());
+        if (change.getVersion() > build.getValue()
+            || change.getDroppedColumnsCount() == 0
+            || contractedAttempts.contains(attempt)) {
+          continue;
+        }
+        if (!ColumnReadiness.canReadChanges(connection)) {
+          return false;
+        }
+        if (change.getVersion() > table.getLiveVersions(0)) {
+          return true;
+        }
+        try (ResultSet row =
+            connection.execSQLQuery(
+                "SELECT 1 FROM phasegate.column_changes WHERE format = %s AND version = %d AND stage <> 'CONTRACTED'"
+                    .formatted(SqlNames.quoteLiteral(build.getKey()), change.getVersion()))) {
+          if (row.next()) {
+            return true;
+          }
+        }
+        contractedAttempts.add(attempt);
+      }
+    }
+    return false;
+  }
+
   /** Returns {@code sql} itself unless a name in one of its {@code statements} needs protection. */
   String projectSources(
       String sql,
@@ -148,9 +185,9 @@ final class HiddenColumnNames {
         COLUMNS_QUERY.formatted(
             SqlNames.quoteLiteral(format),
             version,
-            formatRelationName(projection.source()),
+            projection.source().formatNameLiteral(),
             source.references().stream()
-                .map(HiddenColumnNames::formatRelationName)
+                .map(Reference::formatNameLiteral)
                 .distinct()
                 .collect(Collectors.joining(", ", "ARRAY[", "]::text[]")));
     // Unlike a statement, this begins no transaction.
@@ -179,12 +216,6 @@ final class HiddenColumnNames {
                 projection.formatSubquery(columns)));
       }
     }
-  }
-
-  private static String formatRelationName(Reference reference) {
-    return SqlNames.quoteLiteral(
-        (reference.schema().isEmpty() ? "" : SqlNames.quoteName(reference.schema()) + ".")
-            + SqlNames.quoteName(reference.table()));
   }
 
   /** An item of a FROM clause, and all {@code references} of its statement. */

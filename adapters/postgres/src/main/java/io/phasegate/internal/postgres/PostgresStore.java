@@ -2,6 +2,7 @@ package io.phasegate.internal.postgres;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.SqlStore;
 import io.phasegate.internal.postgres.Database.CallClass;
 import io.phasegate.internal.postgres.Database.Repetition;
 import io.phasegate.internal.postgres.Database.Work;
@@ -31,6 +32,7 @@ import io.phasegate.protocol.VersionCounts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,6 +48,7 @@ abstract class PostgresStore implements FencedStore {
   private final HeapScanner scanner = new HeapScanner();
   private volatile @Nullable Catalog cachedCatalog;
   private volatile boolean hasAdoptedState;
+  private volatile Map<String, Integer> tableVersions = Map.of();
   private volatile FleetState adoptedState = FleetState.getDefaultInstance();
 
   /** {@code serverSurvey} is {@link ServerSurvey#readHighestEpoch} of the store's URL. */
@@ -76,6 +79,11 @@ abstract class PostgresStore implements FencedStore {
     adoptedState = state;
     recovery.recordAdoptedState(state);
     database.forbidSchemaCreation();
+  }
+
+  /** Implements {@link SqlStore#declareTableVersions}. */
+  public final void declareTableVersions(Map<String, Integer> versions) {
+    tableVersions = Map.copyOf(versions);
   }
 
   final FleetState getAdoptedState() {
@@ -359,7 +367,10 @@ abstract class PostgresStore implements FencedStore {
       try {
         return work.run(
             FencedSession.open(
-                database.restrictPipeline(new Pipeline(connection, List.of())), catalog, header));
+                database.restrictPipeline(new Pipeline(connection, List.of())),
+                catalog,
+                header,
+                tableVersions));
       } catch (SQLException e) {
         if (!SqlErrors.suggestsOutdatedCatalog(e)) {
           throw e;
@@ -375,7 +386,10 @@ abstract class PostgresStore implements FencedStore {
     catalog = loadAndCacheCatalog(new Pipeline(connection, List.of(check, createIdentityCheck())));
     return work.run(
         FencedSession.open(
-            database.restrictPipeline(new Pipeline(connection, List.of())), catalog, header));
+            database.restrictPipeline(new Pipeline(connection, List.of())),
+            catalog,
+            header,
+            tableVersions));
   }
 
   final Catalog refreshCatalog(Pipeline pipeline) throws SQLException {

@@ -3,9 +3,11 @@ package io.phasegate.internal.postgres;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Finds the objects that depend on the number and the order of a table's columns, which any added
@@ -38,8 +40,17 @@ final class RowTypeUsers {
   private static final Pattern RETURN_ROW = compile("\\breturn\\s+(?:next\\s+)?(?:row\\s*)?\\(.*,");
   private static final Pattern ROW_RESULT =
       compile("\\b(?:select|returning)\\s+\\w+\\s*(?:from\\b|$)");
+
+  /** The second group matches if a list of variables begins with the first. */
   private static final Pattern ROW_VARIABLE =
-      compile("(?:(?<!insert\\s)\\binto\\s+(?:strict\\s+)?|\\bfor\\s+(?=\\w+\\s+in\\b))(\\w+)");
+      compile(
+          "(?:(?<!insert\\s)\\binto\\s+(?:strict\\s+)?|\\bfor\\s+(?=[\\w.]+(?:\\s*,\\s*[\\w.]+)*\\s+in\\b))(\\w+)((?:\\.\\w+)?\\s*,)?");
+
+  private static final Pattern CURSOR_NAME =
+      compile("\\b(\\w+)\\s+(?:(?:no\\s+)?scroll\\s+)?cursor\\b|\\bopen\\s+(\\w+)");
+  private static final Pattern VARIABLE_ASSIGNMENT =
+      compile(
+          "(?:^|\\b(?:declare|begin|then|else|loop)\\s)\\s*(\\w+)(?:\\s+(?!(?:set|where)\\b)[\\w.%\"]+)?\\s*:?=\\s*(\\w+)\\s*$");
 
   enum Result {
     /** The row type of the table. */
@@ -110,16 +121,48 @@ final class RowTypeUsers {
           compile(
               "(?:\\bselect|\\.)\\s*\\*(?:(?!\\bfrom\\b).)*+\\bfrom\\s+(?:only\\s+)?%1$s|\\b(?:into|update|from)\\s+(?:only\\s+)?%1$s.*\\breturning\\s*[\\w.]*\\*"
                   .formatted(source));
-      return Stream.of(UNEXPANDED_STAR.matcher(text).replaceAll(" ").split(";", -1))
-          .filter(statement -> contains(statement, readsRow))
-          .flatMap(statement -> ROW_VARIABLE.matcher(statement).results())
+      List<String> statements =
+          List.of(UNEXPANDED_STAR.matcher(text).replaceAll(" ").split(";", -1));
+      List<String> reads =
+          statements.stream().filter(statement -> contains(statement, readsRow)).toList();
+      List<Pattern> fetches =
+          reads.stream()
+              .flatMap(statement -> CURSOR_NAME.matcher(statement).results())
+              .map(cursor -> Objects.requireNonNullElse(cursor.group(1), cursor.group(2)))
+              .map(
+                  cursor ->
+                      compile("\\bfetch\\b.*\\b%1$s\\s+into\\b|\\bin\\s+%1$s\\b".formatted(cursor)))
+              .toList();
+      List<MatchResult> targets =
+          statements.stream()
+              .filter(
+                  statement ->
+                      reads.contains(statement)
+                          || fetches.stream().anyMatch(fetch -> contains(statement, fetch)))
+              .flatMap(statement -> ROW_VARIABLE.matcher(statement).results())
+              .toList();
+      String otherType = "(?!record\\b|alias\\b|%s)[\\w\"]".formatted(source);
+      if (targets.stream()
           .anyMatch(
-              variable ->
-                  contains(
-                      text,
-                      compile(
-                          "(?:\\bdeclare|;)\\s*%s\\s++(?!record\\b|alias\\b|%s)[\\w\"]"
-                              .formatted(variable.group(1), source))));
+              target -> target.group(2) != null || isDeclared(text, target.group(1), otherType))) {
+        return true;
+      }
+      Predicate<String> holdsRow =
+          name ->
+              targets.stream().anyMatch(target -> target.group(1).equalsIgnoreCase(name))
+                  || isDeclared(text, name, source + "\"?(?:%rowtype)?\\s*[;:=]")
+                  || (receivesRows && name.matches("(?i)new|old"));
+      return statements.stream()
+          .flatMap(statement -> VARIABLE_ASSIGNMENT.matcher(statement).results())
+          .anyMatch(
+              assignment ->
+                  holdsRow.test(assignment.group(2))
+                      && isDeclared(
+                          text, assignment.group(1), "(?!text\\b|varchar\\b)" + otherType));
+    }
+
+    private static boolean isDeclared(String text, String variable, String typePattern) {
+      return contains(text, compile("(?:\\bdeclare|;)\\s*" + variable + "\\s++" + typePattern));
     }
 
     private static boolean listsColumns(String statement, boolean isResult) {

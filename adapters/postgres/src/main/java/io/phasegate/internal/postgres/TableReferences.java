@@ -24,7 +24,13 @@ final class TableReferences {
    * @param schema empty if the name is not qualified
    * @param isSource whether it is an item of a FROM clause, and not the target of a write
    */
-  record Reference(String schema, String table, int firstIndex, int lastIndex, boolean isSource) {}
+  record Reference(String schema, String table, int firstIndex, int lastIndex, boolean isSource) {
+    /** Returns the argument of to_regclass. */
+    String formatNameLiteral() {
+      return SqlNames.quoteLiteral(
+          (schema.isEmpty() ? "" : SqlNames.quoteName(schema) + ".") + SqlNames.quoteName(table));
+    }
+  }
 
   /** The state of one level of parentheses. */
   private static final class Scope {

@@ -84,7 +84,11 @@ final class UniqueValueLocks {
         : "(" + index.predicate().toSql(prefix) + ")";
   }
 
-  /** A value that exists is not locked, because ON CONFLICT DO NOTHING would wait for nobody. */
+  /**
+   * A value that exists is not locked, because ON CONFLICT DO NOTHING would wait for nobody. It
+   * counts as new if the search fails: the role may not read the table, or a scan has evaluated the
+   * key of a row outside the predicate.
+   */
   private static String formatStatement(TableObject index) {
     boolean areNullsEqual = index.definition().text().contains(" NULLS NOT DISTINCT");
     List<String> conditions =
@@ -109,11 +113,15 @@ final class UniqueValueLocks {
         "to_regclass(" + SqlNames.quoteLiteral(index.table().toString()) + ") IS NOT NULL");
     return """
         IF %1$s THEN
-          may_be_removed := (SELECT stored.xmax::text <> '0' FROM %2$s stored WHERE %3$s LIMIT 1);
-          IF may_be_removed THEN
-            PERFORM phasegate.wait_for_unique_value(%6$s);
-            may_be_removed := (SELECT false FROM %2$s stored WHERE %3$s LIMIT 1);
-          END IF;
+          BEGIN
+            may_be_removed := (SELECT stored.xmax::text <> '0' FROM %2$s stored WHERE %3$s LIMIT 1);
+            IF may_be_removed THEN
+              PERFORM phasegate.wait_for_unique_value(%6$s);
+              may_be_removed := (SELECT false FROM %2$s stored WHERE %3$s LIMIT 1);
+            END IF;
+          EXCEPTION WHEN insufficient_privilege OR data_exception OR integrity_constraint_violation OR plpgsql_error THEN
+            may_be_removed := NULL;
+          END;
           IF may_be_removed IS NULL THEN
             PERFORM phasegate.lock_unique_value(%4$s || %5$s);
           END IF;

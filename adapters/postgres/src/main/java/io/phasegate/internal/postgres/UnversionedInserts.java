@@ -10,6 +10,10 @@ record UnversionedInserts(Pipeline pipeline, TableName table) {
   /** An INSERT whose target contains a placeholder of format, or the end of a string literal. */
   private static final String DYNAMIC_INSERT = "(insert|merge)\\s+into\\s*[\\w.\"]*(%|')";
 
+  /** An INSERT whose whole table name is computed, and its literal column list. */
+  private static final String PARAMETERIZED_INSERT =
+      "insert\\s+into\\s*(?:[\\w\"]+[.])?\"?(?:%[\\d$]*[is](?:[.]%[\\d$]*[is])?|'\\s*[|][|][^;']+(?:'[.]'[^;']+)?[|][|]\\s*')\"?\\s*[(]([\\w\\s,\"]+)[)]";
+
   /**
    * The table, a partition, or a view through which rows reach them.
    *
@@ -34,12 +38,14 @@ record UnversionedInserts(Pipeline pipeline, TableName table) {
               prefix,
               ""));
       refusals.addAll(listDynamicInserts(targets, prefix));
+      refusals.addAll(listParameterizedInserts(prefix, word));
     }
     for (ColumnPlan.Column column : plan.added()) {
       if (!plan.isRenamed(column) && !column.isAlwaysNull()) {
         String prefix = "column=" + column.name() + " would not be computed for the rows of ";
         refusals.addAll(listInserts(targets, prefix, ""));
         refusals.addAll(listDynamicInserts(targets, prefix));
+        refusals.addAll(listParameterizedInserts(prefix, ""));
       }
     }
     return refusals.stream().distinct().toList();
@@ -103,6 +109,31 @@ record UnversionedInserts(Pipeline pipeline, TableName table) {
             selectUnversionedFunctions(),
             DYNAMIC_INSERT,
             "('[.]?|%(\\d+[$])?[Is][.])" + formatNamePattern(targets)));
+  }
+
+  /**
+   * A function whose caller can name the target is affected if it has a column list of its own that
+   * fits the table, and in which {@code columnPattern} occurs.
+   */
+  private List<String> listParameterizedInserts(String prefix, String columnPattern)
+      throws SQLException {
+    return pipeline.commitTextQuery(
+        Sql.of(
+            """
+            SELECT $1 || 'function=' || oid::regprocedure
+                || ', if its caller names the table; make it set phasegate.versions, or else add the comment `-- phasegate: does not insert into '
+                || $6 || '`'
+            FROM $2 AND proargtypes::oid[] && '{text,varchar,name,regclass,oid}'::regtype[]::oid[] AND prosrc ~* 'execute'
+              AND EXISTS (SELECT FROM regexp_matches(prosrc, $3, 'gi') lists WHERE lists[1] ~* $4
+                AND NOT EXISTS (SELECT FROM regexp_matches(lists[1], '[^[:space:],"]+', 'g') names WHERE NOT EXISTS (
+                  SELECT FROM pg_attribute WHERE attrelid IN $5 AND lower(attname) = lower(names[1]))))
+            """,
+            prefix,
+            selectUnversionedFunctions(),
+            PARAMETERIZED_INSERT,
+            columnPattern,
+            table.selectTree(),
+            table.table()));
   }
 
   private Sql selectUnversionedFunctions() {

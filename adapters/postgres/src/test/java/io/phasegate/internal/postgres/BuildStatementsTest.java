@@ -184,6 +184,83 @@ class BuildStatementsTest extends SqlTableFixture {
         .hasMessageContaining("column \"title\"");
   }
 
+  private void dropTitle() throws Exception {
+    executeSql("DELETE FROM items; ALTER TABLE items ADD color text");
+    applyChange(columns -> columns.dropColumnAcceptingLoss("title", "'none'"));
+    adoptState();
+  }
+
+  @Test
+  void insertsByPositionAsAfterContract() throws Exception {
+    dropTitle();
+    for (int stage = 0; stage < 3; stage++) {
+      for (String insert :
+          List.of(
+              "INSERT INTO items VALUES (1, NULL, 'red')",
+              "INSERT INTO public.items AS i OVERRIDING USER VALUE VALUES (1 * 1, DEFAULT, concat('r', 'ed')) ON CONFLICT DO NOTHING",
+              "INSERT INTO items (SELECT DISTINCT ON (id, name) id, NULL, (ARRAY['red', ''])[1] FROM sellers)",
+              "INSERT INTO items WITH s (a) AS (VALUES (1)) SELECT count(*), NULL, 'red' FROM s",
+              "INSERT INTO items VALUES (1, NULL); UPDATE items SET color = 'red'",
+              "MERGE INTO items USING sellers ON false WHEN NOT MATCHED THEN INSERT VALUES (1, NULL, 'red')")) {
+        runAs(2, insert);
+        assertThat(executeSql("DELETE FROM items RETURNING (id, brand, color)"))
+            .as(insert)
+            .containsExactly("(1,,red)");
+      }
+      if (stage == 0) {
+        fenceOldestVersion();
+        adoptState();
+      } else {
+        advanceUntilIdle();
+      }
+    }
+  }
+
+  @Test
+  void keepsPositionsOfOldBuildAndOfWholeRow() throws Exception {
+    dropTitle();
+    runAs(1, "INSERT INTO items VALUES (1, 'a', 'Ann')");
+    runAs(2, "INSERT INTO items VALUES (2, NULL, 'Bob', NULL)");
+    runAs(2, "INSERT INTO items SELECT * FROM (VALUES (3, NULL, 'Cy', NULL)) source");
+    assertThat(executeSql("SELECT brand FROM items ORDER BY id"))
+        .containsExactly("Ann", "Bob", "Cy");
+  }
+
+  @Test
+  void refusesPositionOfRenamedColumnUnlessItIsLast() throws Exception {
+    applyChange(columns -> columns.renameColumn("brand", "maker"));
+    adoptState();
+    assertThat(runAs(2, "INSERT INTO items VALUES (3, 'c', 'Cy') RETURNING brand"))
+        .containsExactly("Cy");
+    renameTitle();
+    assertThatThrownBy(() -> runAs(3, "INSERT INTO items VALUES (4, NULL, 'Di')"))
+        .hasMessageContaining("needs a column list");
+  }
+
+  @Test
+  void copiesColumnsOfBuildIntoPartition() throws Exception {
+    executeSql(
+        """
+        DROP TABLE items CASCADE; CREATE TABLE items (id int, title text) PARTITION BY LIST (id);
+        CREATE TABLE rest PARTITION OF items DEFAULT
+        """);
+    renameTitle();
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      assertThat(adaptSql(connection, 1, "COPY rest FROM STDIN"))
+          .endsWith("COPY rest (id, title) FROM STDIN");
+      assertThat(adaptSql(connection, 2, "INSERT INTO rest VALUES (1, 'a')"))
+          .contains("(\"id\", \"name\")");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the text does not show the count", withExceptions = AssertionError.class)
+  void insertsAllColumnsOfOtherTableAsAfterContract() throws Exception {
+    dropTitle();
+    runAs(2, "INSERT INTO items SELECT * FROM (VALUES (1, NULL, 'red')) source");
+    assertThat(executeSql("SELECT color FROM items")).containsExactly("red");
+  }
+
   @Test
   @ExpectedToFail(value = "no subquery can replace a target", withExceptions = SQLException.class)
   void updatesTableFromOneThatHasNameOfAddedColumn() throws Exception {

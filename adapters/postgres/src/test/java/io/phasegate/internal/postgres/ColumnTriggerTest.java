@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A column change beside the application's triggers, functions and settings. */
 class ColumnTriggerTest extends SqlTableFixture {
@@ -319,6 +320,48 @@ class ColumnTriggerTest extends SqlTableFixture {
         .containsExactly("3");
   }
 
+  private static String formatInsertingFunction(String statement) {
+    return "CREATE FUNCTION add_row(target text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE %s; END $$"
+        .formatted(statement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "format('INSERT INTO %I (id, title) VALUES (1, NULL)', target)",
+        "format('insert into %2$I.%1$I(\"id\", Title) SELECT 1, NULL', target, 'public')",
+        "'INSERT INTO public.' || quote_ident(target) || ' (id, title) VALUES (1, NULL)'"
+      })
+  void refusesFunctionWhoseCallerNamesTable(String statement) throws Exception {
+    executeSql(TABLES + formatInsertingFunction(statement));
+    assertRefused(ColumnTriggerTest::addSize, "function=add_row(text)");
+    rollBackAllChanges();
+    assertRefused(columns -> columns.renameColumn("title", "name"), "function=add_row(text)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "format('INSERT INTO %I (id, entry) VALUES (1, NULL)', target)",
+        "format('INSERT INTO %I (%s) VALUES (1)', 'log', target)",
+        "format('INSERT INTO %I_history (id, title) VALUES (1, NULL)', target)",
+        "'INSERT INTO ' || target || '_history (id, title) VALUES (1, NULL)'"
+      })
+  void acceptsFunctionWhoseInsertDoesNotFitTable(String statement) throws Exception {
+    executeSql(TABLES + formatInsertingFunction(statement));
+    applyChange(ColumnTriggerTest::addSize);
+    assertThat(describeTable()).contains("size integer");
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing shows its target", withExceptions = AssertionError.class)
+  void computesColumnForFunctionThatInsertsByPositionIntoAnyTable() throws Exception {
+    executeSql(TABLES + formatInsertingFunction("format('INSERT INTO %I VALUES (1, 1)', target)"));
+    applyChange(ColumnTriggerTest::addSize);
+    executeAs(2, "SELECT add_row('items')");
+    assertThat(executeSql("SELECT size FROM items")).containsExactly("1");
+  }
+
   @Test
   void refusesFunctionThatInsertsIntoAliasOfDroppedColumn() throws Exception {
     executeSql(
@@ -374,7 +417,12 @@ class ColumnTriggerTest extends SqlTableFixture {
         "DECLARE item history%ROWTYPE; BEGIN SELECT * INTO item FROM items; END",
         "DECLARE n int; item history; BEGIN SELECT i.* FROM public.items i INTO STRICT item; END",
         "DECLARE item history; BEGIN FOR item IN SELECT * FROM items LOOP END LOOP; END",
-        "DECLARE item history; BEGIN DELETE FROM items RETURNING * INTO item; END"
+        "DECLARE item history; BEGIN DELETE FROM items RETURNING * INTO item; END",
+        "DECLARE a int; b text; c CURSOR FOR SELECT * FROM items; BEGIN OPEN c; FETCH c INTO a, b; END",
+        "DECLARE item history; c refcursor; BEGIN OPEN c FOR SELECT * FROM items; FETCH NEXT FROM c INTO item; END",
+        "DECLARE a int; b text; BEGIN FOR a, b IN SELECT * FROM items LOOP END LOOP; END",
+        "DECLARE entry record; item history; BEGIN SELECT * INTO entry FROM items; item := entry; END",
+        "DECLARE entry items; item history := entry; BEGIN NULL; END"
       })
   void holdsContractForVariableThatReceivesRowByPosition(String body) throws Exception {
     String function = "CREATE OR REPLACE FUNCTION f() RETURNS void LANGUAGE plpgsql AS '%s'";
@@ -385,7 +433,10 @@ class ColumnTriggerTest extends SqlTableFixture {
     executeSql(
         function.formatted(
             """
-            DECLARE item public.items%ROWTYPE; entry record; copy history; BEGIN
+            DECLARE item public.items%ROWTYPE; entry record; copy history; line text;
+              c CURSOR FOR SELECT * FROM items; d CURSOR FOR SELECT * FROM history; BEGIN
+              FETCH c INTO entry; FETCH d INTO copy; item := entry; line := item;
+              FOR entry IN c LOOP line := entry.id; END LOOP;
               SELECT * INTO item FROM items; SELECT * INTO entry FROM items;
               SELECT * INTO copy FROM history WHERE id IN (SELECT id FROM items); END
             """));

@@ -57,6 +57,37 @@ class UniqueValueLockTest extends SqlTableFixture {
     assertThat(executeSql("SELECT label FROM items ORDER BY 1")).containsExactly("2", "3", "c");
   }
 
+  @Test
+  void insertsWhileScanEvaluatesKeyBeforePredicate() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (kind text, code text);
+        CREATE FUNCTION is_number(kind text) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
+          AS $$ BEGIN RETURN kind = 'number'; END $$;
+        CREATE UNIQUE INDEX ON items ((code::bigint)) WHERE is_number(kind);
+        INSERT INTO items VALUES ('word', 'a'), ('number', '1')
+        """);
+    applyChange(columns -> columns.renameColumn("code", "label"));
+    executeSql(
+        "SET enable_indexscan = off; SET enable_bitmapscan = off;"
+            + tagStatement(1, "INSERT INTO items VALUES ('number', '2')"));
+    assertThat(executeSql("SELECT label FROM items ORDER BY 1")).containsExactly("1", "2", "a");
+  }
+
+  @Test
+  void insertsAsRoleThatCannotReadTable() throws Exception {
+    executeSql("CREATE TABLE items (title text UNIQUE)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    executeSql(
+        """
+        GRANT INSERT ON items TO pg_monitor; GRANT USAGE ON SCHEMA phasegate, public TO pg_monitor;
+        GRANT ALL ON ALL TABLES IN SCHEMA phasegate TO pg_monitor;
+        GRANT ALL ON ALL SEQUENCES IN SCHEMA phasegate TO pg_monitor
+        """);
+    executeSql("SET ROLE pg_monitor;" + tagStatement(1, "INSERT INTO items VALUES ('a')"));
+    assertThat(executeSql("SELECT name FROM items")).containsExactly("a");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"DELETE FROM items", "UPDATE items SET name = 'b'", "UPDATE items SET id = 0"})

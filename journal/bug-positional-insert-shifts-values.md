@@ -1,0 +1,16 @@
+# An `INSERT` without a column list stored values in other columns
+
+Found by an independent tester (a model), area clients. Cases: `positional-insert-shifts-values`, `copy-into-partition-fails`.
+
+**How it showed.** After `fax` was dropped from `(id, fax, phone, email)`, the new build's `VALUES (1, NULL, 'ann@example.com')` stored the address as the phone. A `COPY` into a partition failed with `22P04`.
+
+**Cause.** The table has the dropped column until the contract. Only a `COPY` of the table itself got the build's column list.
+
+**Fix.** The wrapper counts the values of such an `INSERT` or `MERGE`, and names that many of the build's columns. Both statements also recognize a partition.
+If the statement reaches a replaced column that is not the last, it is refused: its author may expect the new column in that position, and a column list would hide that mistake until the data is wrong.
+
+**What stays.** The text does not show the number of values of `SELECT *`, which is right as it is when its source is the table or a copy of it. A `COPY` of a client without the library has every column.
+
+**Cost.** Two queries to prepare an `INSERT` without a column list, while one of the build's tables has a dropped column.
+
+**Tests.** `BuildStatementsTest`, with an expected failure for `SELECT *`.
