@@ -54,13 +54,18 @@ record GroupContext(
   }
 
   GroupRequest createRequest() {
-    return GroupRequest.newBuilder().setGroupId(groupId).setSenderId(getNodeId()).build();
+    return GroupRequest.newBuilder()
+        .setGroupId(groupId)
+        .setSenderId(getNodeId())
+        .setIncarnation(host.incarnations().getLocal())
+        .build();
   }
 
   PeerMessage.Builder createMessage(int term) {
     return PeerMessage.newBuilder()
         .setGroupId(groupId)
         .setSenderId(getNodeId())
+        .setIncarnationId(host.incarnations().getLocal().getId())
         .setTerm(term)
         .setStartConfirmed(host.confirmedGroupIds().contains(groupId));
   }

@@ -27,6 +27,7 @@ record HostResources(
     Path dataDirectory,
     RaftOptions options,
     SharedLog sharedLog,
+    Incarnations incarnations,
     PeerMonitor peerMonitor,
     DelayMonitor delayMonitor,
     LeadershipBalancer balancer,

@@ -2,10 +2,12 @@ package io.phasegate.internal.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.consensus.protocol.NodePing;
 import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Suspects a peer node that has disconnected or stopped pinging. Pings bypass the groups' loops,
@@ -31,14 +34,18 @@ final class PeerMonitor implements AutoCloseable {
   private final Environment environment;
   private final LeadershipBalancer balancer;
   private final Runnable suspicionListener;
+  private final Consumer<String> supersessionListener;
   private final Map<String, Link> links = new ConcurrentSkipListMap<>();
   private final Map<String, NodePing> pingsByPeerId = new ConcurrentHashMap<>();
 
+  /** {@code supersessionListener} receives each refusal by {@link Incarnations} on a peer. */
   PeerMonitor(
       Transport transport,
       Environment environment,
       LeadershipBalancer balancer,
-      Runnable suspicionListener) {
+      Runnable suspicionListener,
+      Consumer<String> supersessionListener) {
+    this.supersessionListener = supersessionListener;
     this.transport = transport;
     this.environment = environment;
     this.balancer = balancer;
@@ -47,6 +54,10 @@ final class PeerMonitor implements AutoCloseable {
 
   void addPeer(String nodeId, Address address) {
     links.computeIfAbsent(nodeId, id -> openLink(address));
+  }
+
+  boolean isPeer(String nodeId) {
+    return links.containsKey(nodeId);
   }
 
   void recordPing(NodePing ping) {
@@ -67,7 +78,20 @@ final class PeerMonitor implements AutoCloseable {
       }
       link.channel()
           .call(RaftMethods.PING_NODE, ping, PING_TIMEOUT)
-          .thenRun(() -> link.roundTripNanos().set(environment.getMonotonicNanos() - sendNanos));
+          .whenComplete(
+              (response, error) -> {
+                if (error == null) {
+                  link.roundTripNanos().set(environment.getMonotonicNanos() - sendNanos);
+                } else {
+                  handlePingFailure(PhasegateException.from(error));
+                }
+              });
+    }
+  }
+
+  private void handlePingFailure(PhasegateException failure) {
+    if (failure.getCode() == ErrorCode.NOT_ADMITTED) {
+      supersessionListener.accept(failure.getFailure().getMessage());
     }
   }
 

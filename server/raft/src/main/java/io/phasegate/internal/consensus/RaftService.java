@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.protocol.GroupRequest;
+import io.phasegate.internal.consensus.protocol.NodePing;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.internal.consensus.protocol.ReplicaReport;
 import io.phasegate.internal.consensus.protocol.TrustDiskRequest;
@@ -47,16 +48,18 @@ final class RaftService {
         restrictMethod(RaftMethods.DELIVER_MESSAGE, role),
         (peer, message) -> deliverMessage(message));
     handlers.registerOneWay(
-        restrictMethod(RaftMethods.PING_NODE, role),
-        (peer, ping) -> host.peerMonitor().recordPing(ping));
+        restrictMethod(RaftMethods.PING_NODE, role), (peer, ping) -> recordPing(ping));
     handlers.register(
         restrictMethod(RaftMethods.GET_REPORT, role),
         (peer, request) ->
             callReplica(
-                request, replica -> CompletableFuture.completedFuture(replica.createReport())));
+                    request, replica -> CompletableFuture.completedFuture(replica.createReport()))
+                .thenApply(report -> addIncarnations(report, request.getSenderId())));
     handlers.register(
         restrictMethod(RaftMethods.COMMIT_EMPTY_ENTRY, role),
-        (peer, request) -> callReplica(request, Replica::commitEmptyEntry));
+        (peer, request) ->
+            callReplica(request, Replica::commitEmptyEntry)
+                .thenApply(report -> addIncarnations(report, request.getSenderId())));
     handlers.register(
         restrictMethod(RaftMethods.OPEN_SNAPSHOT, role),
         (peer, request) ->
@@ -69,13 +72,13 @@ final class RaftService {
         (peer, request) ->
             CompletableFuture.completedFuture(
                 ReplicaReport.newBuilder()
-                    .setTerm(
-                        getReplica(request.getGroupId(), request.getSenderId()).getEngineTerm())
+                    .setTerm(admitRequest(request).getEngineTerm())
+                    .setIncarnationId(host.incarnations().getLocal().getId())
                     .build()));
     handlers.register(
         RaftMethods.STORE_ATTACHMENT,
         (peer, request) ->
-            getReplica(request.getGroup().getGroupId(), request.getGroup().getSenderId())
+            admitRequest(request.getGroup())
                 .getAttachments()
                 .replicator()
                 .storeAttachment(request));
@@ -115,15 +118,42 @@ final class RaftService {
     // While the log cannot be written, more messages would only add to its queue.
     if (message.getBodyCase() != PeerMessage.BodyCase.BODY_NOT_SET
         && host.sharedLog().findFailure().isEmpty()) {
-      replica.executeTask(() -> replica.handleMessage(message));
+      // Checked on the loop, so that no message takes effect after a report to the successor.
+      replica.executeTask(
+          () -> {
+            if (!host.incarnations()
+                .isSuperseded(message.getSenderId(), message.getIncarnationId())) {
+              replica.handleMessage(message);
+            }
+          });
     }
   }
 
   private <T> CompletableFuture<T> callReplica(
       GroupRequest request, Function<Replica<?>, CompletableFuture<T>> handler) {
-    Replica<?> replica = getReplica(request.getGroupId(), request.getSenderId());
+    Replica<?> replica = admitRequest(request);
     return CompletableFuture.<Replica<?>>completedFuture(replica)
         .thenComposeAsync(handler, replica.getLoop());
+  }
+
+  private Replica<?> admitRequest(GroupRequest request) {
+    Replica<?> replica = getReplica(request.getGroupId(), request.getSenderId());
+    host.incarnations().admitPeer(request.getSenderId(), request.getIncarnation());
+    return replica;
+  }
+
+  private void recordPing(NodePing ping) {
+    if (host.peerMonitor().isPeer(ping.getSenderId())) {
+      host.incarnations().admitPeer(ping.getSenderId(), ping.getIncarnation());
+      host.peerMonitor().recordPing(ping);
+    }
+  }
+
+  private ReplicaReport addIncarnations(ReplicaReport report, String peerId) {
+    return report.toBuilder()
+        .setIncarnationId(host.incarnations().getLocal().getId())
+        .addAllHeardIncarnationIds(host.incarnations().listHeardIds(peerId))
+        .build();
   }
 
   private Replica<?> getReplica(int groupId, String senderId) {

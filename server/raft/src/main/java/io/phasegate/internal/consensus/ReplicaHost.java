@@ -59,7 +59,8 @@ final class ReplicaHost implements RaftHost {
     loopCount = Math.max(MIN_THREAD_COUNT, environment.getProcessorCount());
     LeadershipBalancer balancer = new LeadershipBalancer();
     SharedLog sharedLog = new SharedLog(environment, disk, logDirectory, options.segmentBytes());
-    PeerMonitor peerMonitor = new PeerMonitor(transport, environment, balancer, this::checkLeaders);
+    PeerMonitor peerMonitor =
+        new PeerMonitor(transport, environment, balancer, this::checkLeaders, this::stopReplicas);
     host =
         new HostResources(
             environment,
@@ -68,6 +69,10 @@ final class ReplicaHost implements RaftHost {
             context.getDataDirectory(),
             options,
             sharedLog,
+            new Incarnations(
+                context.node().address(),
+                environment.getWallClockMillis(),
+                environment.getMonotonicNanos()),
             peerMonitor,
             new DelayMonitor(environment, sharedLog, peerMonitor, createDetector(context)),
             balancer,
@@ -199,6 +204,7 @@ final class ReplicaHost implements RaftHost {
           .sendPings(
               NodePing.newBuilder()
                   .setSenderId(host.nodeId())
+                  .setIncarnation(host.incarnations().getLocal())
                   .setLoad(host.balancer().getLoad())
                   .setDelays(host.delayMonitor().getDelays())
                   .setSlow(host.delayMonitor().isSlow())
@@ -212,6 +218,11 @@ final class ReplicaHost implements RaftHost {
       host.environment().schedule(LeadershipBalancer.SAMPLING_INTERVAL, this::sampleLoad);
       host.balancer().recordSample(host.environment().sampleCpuUtilization());
     }
+  }
+
+  private void stopReplicas(String cause) {
+    String reason = "stopped until the node restarts: " + cause;
+    replicas.values().forEach(replica -> replica.executeTask(() -> replica.stop(reason)));
   }
 
   private void checkLeaders() {

@@ -1,5 +1,6 @@
 package io.phasegate.internal.consensus;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.log.GroupLog;
 import io.phasegate.internal.consensus.protocol.GroupRequest;
 import io.phasegate.internal.consensus.protocol.GroupState;
@@ -7,6 +8,7 @@ import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.internal.consensus.protocol.ReplicaReport;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.runtime.Futures;
+import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -229,6 +231,18 @@ final class RestartRecovery {
 
   private CompletableFuture<ReplicaReport> callPeer(
       String peerId, RpcMethod<GroupRequest, ReplicaReport> method) {
-    return group.getChannel(peerId).call(method, group.createRequest(), CALL_TIMEOUT);
+    Incarnations incarnations = group.host().incarnations();
+    return group
+        .getChannel(peerId)
+        .call(method, group.createRequest(), CALL_TIMEOUT)
+        .thenApply(
+            report -> {
+              if (incarnations.isSuperseded(peerId, report.getIncarnationId())) {
+                throw new PhasegateException(
+                    ErrorCode.UNAVAILABLE, "a former process of node=" + peerId + " answered");
+              }
+              incarnations.supersedeProcesses(report.getHeardIncarnationIdsList());
+              return report;
+            });
   }
 }

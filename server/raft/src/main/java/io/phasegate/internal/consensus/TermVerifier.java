@@ -52,7 +52,13 @@ final class TermVerifier {
         .call(RaftMethods.GET_TERM, request, CALL_TIMEOUT)
         .handle(
             (report, error) -> {
-              boolean confirmed = error == null && report.getTerm() == term;
+              boolean confirmed =
+                  error == null
+                      && report.getTerm() == term
+                      && !group
+                          .host()
+                          .incarnations()
+                          .isSuperseded(peerIds.get(peerIndex), report.getIncarnationId());
               if (!confirmed) {
                 firstPeerIndex = peerIndex + 1;
               }

@@ -79,7 +79,7 @@ final class SimulatedCluster {
   void startNodes(int... indexes) {
     for (int index : indexes) {
       if (!nodes.containsKey(index)) {
-        SimulatedProcess process = simulation.startProcess("host" + index);
+        SimulatedProcess process = simulation.startProcess(configs.get(index).address().host());
         Environment environment =
             new SlowDiskEnvironment(process, () -> drawSyncDelay(index), () -> backgroundDelay);
         NodeContext context =

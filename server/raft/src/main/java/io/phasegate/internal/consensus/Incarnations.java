@@ -1,0 +1,84 @@
+package io.phasegate.internal.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.internal.consensus.protocol.Incarnation;
+import io.phasegate.protocol.ErrorCode;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
+
+/**
+ * Fences the former process of a node whose replacement has started at another address.
+ *
+ * <p>A starting process learns from its first survey which other processes of its node the peers
+ * have heard from, and names them as superseded in its second survey and in every ping. It can
+ * learn only of a process that started before it ended, so a delayed message never supersedes the
+ * process of an ordinary restart. Thread-safe.
+ */
+final class Incarnations {
+  private static final int MAX_HEARD_COUNT = 4;
+  private static final int MAX_SUPERSEDED_COUNT = 64;
+
+  private final Map<String, Set<Long>> heardIdsByPeerId = new ConcurrentHashMap<>();
+  private final Map<String, Set<Long>> supersededIdsByPeerId = new ConcurrentHashMap<>();
+  private volatile Incarnation local;
+
+  /** A process is identified by its address and the time of its start on both clocks. */
+  Incarnations(Address address, long startMillis, long startNanos) {
+    String description = address + " " + startMillis + " " + startNanos;
+    long localId = UUID.nameUUIDFromBytes(description.getBytes(UTF_8)).getMostSignificantBits();
+    local = Incarnation.newBuilder().setId(localId).build();
+  }
+
+  Incarnation getLocal() {
+    return local;
+  }
+
+  /** Supersedes the other processes of this node among {@code heardIds}. */
+  synchronized void supersedeProcesses(List<Long> heardIds) {
+    for (long id : heardIds) {
+      if (id != local.getId() && !local.getSupersededIdsList().contains(id)) {
+        local = local.toBuilder().addSupersededIds(id).build();
+      }
+    }
+  }
+
+  /** Records a request of {@code peerId}, or throws NOT_ADMITTED if its process is superseded. */
+  void admitPeer(String peerId, Incarnation incarnation) {
+    addIds(heardIdsByPeerId, peerId, List.of(incarnation.getId()), MAX_HEARD_COUNT);
+    if (isSuperseded(peerId, incarnation.getId())) {
+      throw new PhasegateException(
+          ErrorCode.NOT_ADMITTED, "another process has started as node=" + peerId);
+    }
+    addIds(supersededIdsByPeerId, peerId, incarnation.getSupersededIdsList(), MAX_SUPERSEDED_COUNT);
+  }
+
+  boolean isSuperseded(String peerId, long incarnationId) {
+    return supersededIdsByPeerId.getOrDefault(peerId, Set.of()).contains(incarnationId);
+  }
+
+  List<Long> listHeardIds(String peerId) {
+    return List.copyOf(heardIdsByPeerId.getOrDefault(peerId, Set.of()));
+  }
+
+  /** Removes the oldest IDs above {@code maxCount}. */
+  private static void addIds(
+      Map<String, Set<Long>> idsByPeerId, String peerId, Collection<Long> newIds, int maxCount) {
+    Set<Long> ids = idsByPeerId.computeIfAbsent(peerId, unused -> new CopyOnWriteArraySet<>());
+    if (!ids.containsAll(newIds)) {
+      synchronized (ids) {
+        ids.addAll(newIds);
+        while (ids.size() > maxCount) {
+          ids.remove(ids.iterator().next());
+        }
+      }
+    }
+  }
+}

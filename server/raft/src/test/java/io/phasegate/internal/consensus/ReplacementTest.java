@@ -1,0 +1,53 @@
+package io.phasegate.internal.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.simulator.SimulatedDisk;
+import io.phasegate.simulator.SimulatedProcess;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node moves to another address, while its former process keeps running. */
+final class ReplacementTest {
+  /** Node 0 is the leader. A paused former process resumes after its successor's surveys. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void keepsValuesWhilePeersRestartWithNewAddress(int movedIndex, boolean isPaused) {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    int firstPeerIndex = 1 - movedIndex;
+    int secondPeerIndex = 2;
+    cluster.commitValues(5);
+    TestNode<ValueList> formerNode = cluster.nodes.remove(movedIndex);
+    SimulatedProcess formerProcess = cluster.processes.remove(movedIndex);
+    if (isPaused) {
+      formerProcess.pause();
+    }
+    cluster.configs.set(
+        movedIndex, new NodeConfig("replica" + movedIndex, new Address("other-host", 7000), 0));
+    cluster.disks.set(movedIndex, new SimulatedDisk());
+    cluster.startNodes(movedIndex);
+    cluster.runForSeconds(2);
+    if (isPaused) {
+      formerProcess.resume();
+    }
+
+    cluster.stopNodes(firstPeerIndex);
+    cluster.startNodes(firstPeerIndex);
+    cluster.runForSeconds(3);
+    for (int index = 0; index < 5; index++) {
+      cluster.histories.get(0).appendValue(formerNode.groups.get(0));
+      cluster.nodes.keySet().forEach(cluster::appendValue);
+      cluster.runForSeconds(1);
+    }
+    cluster.stopNodes(secondPeerIndex);
+    cluster.runForSeconds(8);
+    cluster.startNodes(secondPeerIndex);
+
+    cluster.verifyGroups();
+    assertThat(cluster.histories.get(0).getAcknowledgedCount()).isGreaterThan(10);
+    assertThat(formerNode.host.findUnreadyReason().orElseThrow())
+        .endsWith("another process has started as node=replica" + movedIndex);
+  }
+}
