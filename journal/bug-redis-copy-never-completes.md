@@ -8,7 +8,6 @@
   applied a later write that has expired and is still on its way to a peer, so the peers first revoke the writes up to its bound.
 - **Rejected.** Sending removals, as built-in replicas do: Redis expires keys without running a script. Counting only removable writes
   in the bound: one delete in the slot defeats it. Scanning with `list_entries`: it would reset every key's rank for eviction.
-- **Remains.** A restart before the repair still loses such an entry. The two remaining servers then have the same state as after a missed
-  delete, so a copy could bring back a deleted value (`RedisCacheTest.copiesEntryThatOnePeerHasJustMissed`, expected to fail).
+- **Remained.** A restart before the repair lost such an entry; see [bug-redis-restart-before-repair.md](bug-redis-restart-before-repair.md).
 - **Cost.** One more `HINCRBY` in each cache-only write. While there are such writes, up to 100 script calls a second for each pair of servers.
 - **Tests.** `RedisCacheTest.completesCopyAfterOnePeerMissedDelete`, `repairsMissedEntryAndRevokesWriteThatOnlyItsServerHadApplied`.

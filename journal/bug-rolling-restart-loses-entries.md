@@ -21,7 +21,7 @@ removed other keys it could not say whether it had applied a later write of this
 | Sending the removal of an entry that a tombstone replaces | A delete that a majority refuses would take effect twice |
 
 **Cost.** Two small messages for each expired entry or tombstone, in batches; 8 to 20 bytes of heap for each 4 KiB of cache. A restart beside a silent peer
-makes absent keys unavailable until that peer answers. Redis has no such proof, so there a read of an entry that one answering server lacks fails while the third is away.
+makes absent keys unavailable until that peer answers. Redis has [another proof](bug-redis-restart-before-repair.md).
 
 **Tests.** `CacheReplicaLossTest`: `keepsEntryThatOneReplicaMissedBeforeItRemovedOtherKeysOfItsSlot`, `restoresNoEntryWhoseDeleteOneReplicaMissed`,
 `refusesSetThatWouldDropFieldsWhichOnlySilentReplicaHolds`. The random runs and the scenarios now excuse a miss only after two replicas have lost their memory.

@@ -1,7 +1,7 @@
 -- The atomic operations of one cache replica. CacheStore.java states their contracts.
 --
 -- The control hash holds run_id, incarnation, the fence with its epoch, cluster_id and generation, the
--- start numbers, the token counter, and each slot's minimum token counter, highest order and
+-- start numbers, the token counter, and each slot's minimum token counter, write history and
 -- reservation. It is valid only in the process that wrote it, and an entry is valid only with the
 -- control hash's incarnation. So a restart from a snapshot, or the eviction of the control hash, turns
 -- every entry into a miss and invalidates every token. The server evicts without notice, so each write
@@ -30,6 +30,15 @@ local AWAITED_COPIES_TTL_MILLIS = 10000
 local ZERO = '0000000000000000'
 local NO_ORDER = ZERO .. ZERO .. ZERO
 local TOMBSTONE_VERSION = 0
+
+-- A slot's write history holds its highest order, then a bound for the keys without a record, then a
+-- record for each of the keys that were written last: a digest and the key's highest order, in binary.
+-- A record outlives its entry, so it shows that the server has missed a write and not a later delete.
+-- Releases up to 0.2.0 stored only the highest order.
+local HISTORY_HEADER_SIZE = 2 * #NO_ORDER
+local RECORD_SIZE = 28
+local MAX_RECORD_COUNT = 32
+local PACKED_ORDER_FORMAT = '>I4I4I4I4I4I4'
 
 -- Exceeds the time for which a client retries a write.
 local PINNED_ORDER_TTL_MILLIS = 30000
@@ -149,11 +158,65 @@ local function get_start_order(control)
   return ZERO .. control.start_number .. ZERO
 end
 
-local function get_slot_order(control, slot)
-  return redis.call('HGET', CONTROL, 'order:' .. slot) or get_start_order(control)
+local function get_higher_order(first, second)
+  return is_higher(first, second) and first or second
 end
 
--- Also returns whether the order was taken from the slot, where the writes of other keys raise it.
+local function get_history(control, slot)
+  local history = redis.call('HGET', CONTROL, 'order:' .. slot) or get_start_order(control)
+  return #history < HISTORY_HEADER_SIZE and history .. history or history
+end
+
+local function get_slot_order(control, slot)
+  return get_history(control, slot):sub(1, #NO_ORDER)
+end
+
+local function get_history_bound(history)
+  return history:sub(#NO_ORDER + 1, HISTORY_HEADER_SIZE)
+end
+
+-- Keys with equal digests share a record, which holds the highest of their orders.
+local function get_record_digest(key)
+  return struct.pack('>I4', tonumber(redis.sha1hex(key):sub(17, 24), 16))
+end
+
+local function pack_order(order)
+  local words = {}
+  for index = 1, #order, 8 do
+    words[#words + 1] = tonumber(order:sub(index, index + 7), 16)
+  end
+  return struct.pack(PACKED_ORDER_FORMAT, unpack(words))
+end
+
+local function read_record_order(history, record_index)
+  return string.format('%08x%08x%08x%08x%08x%08x', struct.unpack(PACKED_ORDER_FORMAT, history, record_index + 4))
+end
+
+-- Returns a bound of the applied writes of the key with this digest, and the index of its record, if any.
+local function find_recorded_order(history, digest)
+  local index = HISTORY_HEADER_SIZE
+  repeat
+    index = history:find(digest, index + 1, true)
+  until not index or (index - HISTORY_HEADER_SIZE) % RECORD_SIZE == 1
+  return index and read_record_order(history, index) or get_history_bound(history), index
+end
+
+local function add_history_record(control, key, slot, order)
+  local history, digest = get_history(control, slot), get_record_digest(key)
+  local previous_order, removed_index = find_recorded_order(history, digest)
+  local bound = get_history_bound(history)
+  if not removed_index and #history == HISTORY_HEADER_SIZE + MAX_RECORD_COUNT * RECORD_SIZE then
+    removed_index = HISTORY_HEADER_SIZE + 1
+    bound = get_higher_order(bound, read_record_order(history, removed_index))
+  end
+  removed_index = removed_index or #history + 1
+  redis.call('HSET', CONTROL, 'order:' .. slot,
+    get_higher_order(order, history:sub(1, #NO_ORDER)) .. bound
+      .. history:sub(HISTORY_HEADER_SIZE + 1, removed_index - 1) .. history:sub(removed_index + RECORD_SIZE)
+      .. digest .. pack_order(get_higher_order(order, previous_order)))
+end
+
+-- Also returns whether the order was taken from the slot, where the writes of other keys can raise it.
 local function get_key_order(control, key, slot, entry)
   if entry and entry.table_backed == '0' then
     return entry.order
@@ -164,7 +227,7 @@ local function get_key_order(control, key, slot, entry)
   elseif is_unwritten(key) then
     return get_start_order(control)
   end
-  return get_slot_order(control, slot), true
+  return (find_recorded_order(get_history(control, slot), get_record_digest(key))), true
 end
 
 -- Keeps the order of an absent key constant while it is being written. Otherwise a write of another key
@@ -302,9 +365,7 @@ local function record_write(control, key, slot, previous_entry, order)
       or is_higher(get_start_order(control), previous_entry.order) then
     mark_written(control, key)
   end
-  if is_higher(order, get_slot_order(control, slot)) then
-    redis.call('HSET', CONTROL, 'order:' .. slot, order)
-  end
+  add_history_record(control, key, slot, order)
 end
 
 -- A delete that leaves no tombstone has no ttl_millis and no envelope.

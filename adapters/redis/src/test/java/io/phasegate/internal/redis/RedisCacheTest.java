@@ -55,6 +55,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RedisCacheTest extends CacheConformance {
+  /** MAX_RECORD_COUNT of replica.lua. */
+  private static final int HISTORY_RECORD_COUNT = 32;
+
   @TempDir Path directory;
   private final SystemEnvironment environment = new SystemEnvironment();
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(environment));
@@ -226,8 +229,7 @@ class RedisCacheTest extends CacheConformance {
   void raisesOrderOfUnwrittenKeyInWrittenSlotOnlyAfterFilterIsEvicted() throws Exception {
     raiseFence(1, 1, 1);
     WriteOrder startOrder = awaitResult(sendRead(1, 1)).getOrder();
-    // "kfZ" and "key" have the same hash code.
-    awaitResult(writeRecord(1, "kfZ", createEnvelope(1, "1")));
+    overflowHistoryOfSlot(/* epoch= */ 1);
     assertThat(awaitResult(sendRead(1, 1)).getOrder()).isEqualTo(startOrder);
 
     assertThat(server.sendCommand("DEL phasegate:v1:written")).isEqualTo(":1");
@@ -237,7 +239,7 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
-  void reportsDeleteUntilAnotherKeyOfItsSlotIsWritten() {
+  void reportsDeleteUntilItLeavesHistoryOfItsSlot() {
     raiseFence(2, 1, 1);
     awaitResult(
         sendCommand(
@@ -246,7 +248,7 @@ class RedisCacheTest extends CacheConformance {
                 .setOrder(WriteOrders.createOrder(0, startNumber, 1))));
     assertThat(awaitResult(sendRead(2, 1)).getDeleted()).isTrue();
 
-    awaitResult(writeRecord(2, "kfZ", createEnvelope(1, "1")));
+    overflowHistoryOfSlot(/* epoch= */ 2);
 
     assertThat(awaitResult(sendRead(2, 1)).getDeleted()).isFalse();
   }
@@ -258,7 +260,7 @@ class RedisCacheTest extends CacheConformance {
     assertThat(server.sendCommand("DEL phasegate:v1:entry:cart:key")).isEqualTo(":1");
     WriteOrder order =
         awaitResult(sendCommand(createCommand(EntryCommand.Kind.RESERVE))).getReservedOrder();
-    awaitResult(writeRecord(2, "kfZ", createEnvelope(1, "1")));
+    overflowHistoryOfSlot(/* epoch= */ 2);
     EntryCommand.Builder write =
         createCommand(EntryCommand.Kind.SET)
             .setRevision(5)
@@ -705,22 +707,107 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "before a repair, a missed write of one key looks like a missed delete of it",
-      withExceptions = AssertionError.class)
   void copiesEntryThatOnePeerHasJustMissed() throws Exception {
-    FleetState state = createState(2, 1, 1);
-    raiseAllFences(state);
+    missWriteOnPeer(/* laterKeyCount= */ HISTORY_RECORD_COUNT);
+
+    assertThat(readRevisionAfterRestart()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "once its slot's history is full, a missed write looks like a missed delete",
+      withExceptions = AssertionError.class)
+  void copiesEntryThatOnePeerMissedBeforeManyOtherWrites() throws Exception {
+    missWriteOnPeer(/* laterKeyCount= */ HISTORY_RECORD_COUNT + 1);
+
+    assertThat(readRevisionAfterRestart()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsBoundBelowMissedWriteSoThatTwoServersCanAnswer() throws Exception {
+    missWriteOnPeer(/* laterKeyCount= */ 1);
+
+    assertThat(sendToShard(1, createCommand(EntryCommand.Kind.READ)).getOrder())
+        .isEqualTo(createWrite(1).getOrder());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "once its slot's history is full, only the third server can prove the entry current",
+      withExceptions = AssertionError.class)
+  void provesMissedWriteAfterManyOtherWrites() throws Exception {
+    missWriteOnPeer(/* laterKeyCount= */ HISTORY_RECORD_COUNT + 1);
+
+    assertThat(sendToShard(1, createCommand(EntryCommand.Kind.READ)).getOrder().getSequence())
+        .isLessThan(2);
+  }
+
+  @Test
+  void copiesNoEntryWhoseReplacementHasLeftHistory() throws Exception {
+    raiseAllFences(createState(2, 1, 1));
+    IntStream.range(0, 3).forEach(shard -> sendToShard(shard, createWrite(1)));
+    IntStream.range(0, 2).forEach(shard -> sendToShard(shard, createWrite(2)));
+    peer.sendCommand("DEL phasegate:v1:entry:cart:key");
+    writeOtherKeysOfSlotToPeer(2 * HISTORY_RECORD_COUNT);
+
+    assertThat(sendToShard(1, createWrite(1)).getApplied()).isFalse();
+    assertThat(readRevisionAfterRestart()).isZero();
+  }
+
+  @Test
+  void keepsSlotOrderOfEarlierReleaseAsBound() throws Exception {
+    raiseAllFences(createState(2, 1, 1));
+    sendToShard(1, createWrite(2));
+    peer.sendCommand("DEL phasegate:v1:entry:cart:key");
+    peer.sendCommand(
+        "HSET phasegate:v1:control order:%d %016x%016x%016x"
+            .formatted(getSlot("key"), 0, startNumber, 2));
+    writeOtherKeysOfSlotToPeer(1);
+
+    assertThat(sendToShard(1, createCommand(EntryCommand.Kind.READ)).getOrder())
+        .isEqualTo(createWrite(2).getOrder());
+  }
+
+  /** The peer has lost the key's first write, and misses the second. */
+  private void missWriteOnPeer(int laterKeyCount) throws Exception {
+    raiseAllFences(createState(2, 1, 1));
     sendToShard(1, createWrite(1));
     peer.sendCommand("DEL phasegate:v1:entry:cart:key");
     IntStream.of(0, 2).forEach(shard -> sendToShard(shard, createWrite(2)));
-    // This key has the hash code, and so the slot, of "key".
-    sendToShard(1, createWrite(3).setKey(ByteString.copyFromUtf8("kfZ")));
+    writeOtherKeysOfSlotToPeer(laterKeyCount);
+  }
 
+  private void writeOtherKeysOfSlotToPeer(int keyCount) {
+    List<String> keys = listOtherKeysOfSlot(keyCount);
+    for (int index = 0; index < keyCount; index++) {
+      EntryCommand.Builder write =
+          createWrite(3L + index).setKey(ByteString.copyFromUtf8(keys.get(index)));
+      assertThat(sendToShard(1, write).getApplied()).isTrue();
+    }
+  }
+
+  /** Raises the bound that "key" shares with the other keys of its slot. */
+  private void overflowHistoryOfSlot(long epoch) {
+    listOtherKeysOfSlot(HISTORY_RECORD_COUNT + 1)
+        .forEach(key -> awaitResult(writeRecord(epoch, key, createEnvelope(1, "1"))));
+  }
+
+  private static List<String> listOtherKeysOfSlot(int keyCount) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "other" + index)
+        .filter(key -> getSlot(key) == getSlot("key"))
+        .limit(keyCount)
+        .toList();
+  }
+
+  private static int getSlot(String key) {
+    return Math.floorMod(("cart:" + key).hashCode(), 16_384);
+  }
+
+  private long readRevisionAfterRestart() throws Exception {
     server.sendCommand("FLUSHALL");
-    waitUntilHealthContains(state, "healthy");
-
-    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(2);
+    waitUntilHealthContains(createState(2, 1, 1), "healthy");
+    return awaitResult(sendRead(2, 1)).getRevision();
   }
 
   @Test
