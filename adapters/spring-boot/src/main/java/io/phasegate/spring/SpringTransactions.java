@@ -64,7 +64,11 @@ final class SpringTransactions implements TransactionExecutionListener {
   private static boolean isCompleted(ConnectionHolder holder) {
     Completion completion = COMPLETIONS_BY_HOLDER.get().get(holder);
     if (completion != null) {
-      return completion.completed;
+      // Hibernate runs its own after-commit callbacks before Spring reports the completion.
+      return completion.completed
+          || (JoinedTransactions.hasEndedTransaction(holder.getConnection())
+              && PersistenceContexts.streamIdleConnections()
+                  .anyMatch(holder.getConnection()::equals));
     }
     // A transaction manager that is not a bean has no listener.
     return JoinedTransactions.hasEndedTransaction(holder.getConnection())

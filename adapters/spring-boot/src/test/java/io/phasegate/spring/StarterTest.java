@@ -48,6 +48,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
+import org.hibernate.action.spi.AfterTransactionCompletionProcess;
+import org.hibernate.action.spi.BeforeTransactionCompletionProcess;
+import org.hibernate.engine.spi.ActionQueue;
+import org.hibernate.engine.spi.SessionImplementor;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -309,6 +313,29 @@ class StarterTest {
       template.setReadOnly(false);
     }
     assertThat(rows.get(key).getOrThrow()).contains(new Title("stored"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void commitsWriteOfHibernateCallbackThatFollowsTransaction(boolean commits) {
+    Table<Title> rows = context.getBean(Phasegate.class).getTable(Application.TITLE);
+    transactions.executeWithoutResult(
+        status -> {
+          ActionQueue actions = entities.unwrap(SessionImplementor.class).getActionQueue();
+          actions.registerProcess(
+              (BeforeTransactionCompletionProcess)
+                  session -> rows.put("before " + commits, new Title("joined")).getOrThrow());
+          actions.registerProcess(
+              (AfterTransactionCompletionProcess)
+                  (success, session) ->
+                      rows.put("after " + commits, new Title("stored")).getOrThrow());
+          if (!commits) {
+            status.setRollbackOnly();
+          }
+        });
+
+    assertThat(rows.get("before " + commits).getOrThrow().isPresent()).isEqualTo(commits);
+    assertThat(rows.get("after " + commits).getOrThrow()).contains(new Title("stored"));
   }
 
   @Test
