@@ -410,8 +410,6 @@ class PostgresRecoveryTest {
                 .toString(),
             "--dbname=" + server.getUri().substring("jdbc:".length()));
     builder.command().addAll(List.of(arguments));
-    // As docs/postgresql.md says: a client that deadlocks with a restore then yields, and repeats.
-    builder.environment().put("PGOPTIONS", "-c deadlock_timeout=1min");
     Process process = builder.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

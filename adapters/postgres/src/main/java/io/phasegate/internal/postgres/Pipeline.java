@@ -64,8 +64,14 @@ final class Pipeline {
 
   private static final Boundaries UNCHECKED_TRANSACTION =
       new Boundaries(BEGIN, "COMMIT", "ROLLBACK");
+
+  /** The wait is the last call, because the restore replaces every function. */
   private static final Boundaries TRANSACTION =
-      new Boundaries(Sql.of("$1, phasegate.check_server()", BEGIN), "COMMIT", "ROLLBACK");
+      new Boundaries(
+          Sql.of("$1, phasegate.check_server(), phasegate.wait_for_restore()", BEGIN),
+          "COMMIT",
+          "ROLLBACK");
+
   private static final Boundaries SAVEPOINT =
       new Boundaries(
           Sql.of(

@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.phasegate.harness.servers.PostgresServer;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -44,33 +42,6 @@ class KnownIssuesTest extends TableFixture {
       executeSql("UPDATE phasegate.primary_leases SET renewal_time = now() - interval '1 minute'");
 
       assertThatThrownBy(() -> awaitResult(sendWrite(1, createPut("a", OLD_RECORD))));
-    }
-  }
-
-  /** Takes the locks in the order of {@code pg_restore --clean}, whose timeout ends first. */
-  @Test
-  @ExpectedToFail(
-      value = "a write holds phasegate.heartbeats while it waits for its table",
-      withExceptions = SQLException.class)
-  void restoreSurvivesConcurrentWrite() throws Exception {
-    raiseFence(1, 1, 1);
-    awaitResult(sendWrite(1, createPut("a", OLD_RECORD)));
-    String table =
-        executeSql(
-                "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname LIKE 'rows\\_%'")
-            .get(0);
-
-    // The write yields after a second, so a slow attempt misses the deadlock.
-    for (int attempt = 0; attempt < 20; attempt++) {
-      try (Connection restore = beginTransaction("READ COMMITTED", "LOCK TABLE " + table)) {
-        CompletableFuture<?> write = sendWrite(1, createPut("a", OLD_RECORD));
-        while (!write.isDone()
-            && executeSql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty()) {
-          Thread.sleep(5);
-        }
-        TestDatabase.executeSql(restore, "SET LOCAL deadlock_timeout = '10ms'");
-        TestDatabase.executeSql(restore, "LOCK TABLE phasegate.heartbeats");
-      }
     }
   }
 }

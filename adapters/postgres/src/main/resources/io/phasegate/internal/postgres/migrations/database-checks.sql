@@ -17,6 +17,13 @@ UPDATE phasegate.heartbeats SET suspension = 'DATA_LOSS' WHERE suspension = 'FAI
 -- one shows that a restore has ended.
 CREATE POLICY restore_complete ON phasegate.schema_version USING (true);
 
+-- A restore with --clean drops that policy before it locks the schema's other tables. A transaction that
+-- takes this lock first therefore waits for the restore, or the restore for it, but never both.
+CREATE FUNCTION phasegate.wait_for_restore() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  LOCK TABLE phasegate.schema_version IN ACCESS SHARE MODE;
+END $$;
+
 CREATE FUNCTION phasegate.get_minimum_epoch(store_name text) RETURNS bigint LANGUAGE sql AS $$
   SELECT coalesce(pg_sequence_last_value(CASE store_name
     WHEN 'TABLE' THEN 'phasegate.table_fence'::regclass ELSE 'phasegate.queue_fence'::regclass END), 0)

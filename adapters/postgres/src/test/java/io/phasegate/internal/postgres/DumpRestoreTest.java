@@ -1,0 +1,87 @@
+package io.phasegate.internal.postgres;
+
+import static io.phasegate.store.conformance.TableFixtures.createPut;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.harness.servers.PostgresInstallation;
+import java.io.IOException;
+import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Runs {@code pg_restore --clean} beside a transaction of the library. */
+class DumpRestoreTest extends TableFixture {
+  @Test
+  void restoreSurvivesConcurrentTransaction() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(sendWrite(1, createPut("a", OLD_RECORD)));
+
+    restoreDuringTransaction("phasegate.rows_cart");
+
+    assertThat(getRow(1, "a").getEnvelope()).isEqualTo(OLD_RECORD);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the restore drops the application's policy before that of the schema phasegate",
+      withExceptions = AssertionError.class)
+  void restoreSurvivesConcurrentTransactionOnTableWithPolicy() throws Exception {
+    raiseFence(1, 1, 1);
+    executeSql(
+        "CREATE TABLE public.items (id bigint); CREATE POLICY visible ON public.items USING (true)");
+
+    restoreDuringTransaction("public.items");
+  }
+
+  /**
+   * The transaction has passed its fence, and locks {@code table} once the restore waits. In a
+   * deadlock, the restore is then the session that the server aborts.
+   */
+  private static void restoreDuringTransaction(String table) throws Exception {
+    String dump = directory.resolve("dump").toString();
+    waitForSuccess(startProgram("pg_dump", "--format=custom", "--file=" + dump));
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      Pipeline pipeline = new Pipeline(connection, List.of());
+      pipeline.addSetting("deadlock_timeout", "1min");
+      pipeline.addSetting("lock_timeout", "0");
+      pipeline.addStatement(Sql.of("SELECT phasegate.check_epoch(1, 0)"));
+      pipeline.addStatement(
+          Sql.of(
+              "DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.001); END LOOP; END'"));
+      FutureTask<List<String>> transaction =
+          new FutureTask<>(() -> pipeline.commitTextQuery(Sql.of("SELECT count(*) FROM " + table)));
+      new Thread(transaction).start();
+      TestDatabase.waitUntil(
+          () ->
+              !executeSql("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+                  .isEmpty());
+
+      try {
+        waitForSuccess(startProgram("pg_restore", "--clean", "--single-transaction", dump));
+      } finally {
+        transaction.get();
+      }
+    }
+  }
+
+  private static Process startProgram(String name, String... arguments) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            PostgresInstallation.findInstallation()
+                .orElseThrow()
+                .binaryDirectory()
+                .resolve(name)
+                .toString(),
+            "--dbname=" + POSTGRES.database.server.getUri().substring("jdbc:".length()));
+    builder.command().addAll(List.of(arguments));
+    return builder.redirectErrorStream(true).start();
+  }
+
+  private static void waitForSuccess(Process process) throws Exception {
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+}
