@@ -90,6 +90,12 @@ final class ApplicationConnections implements ConnectionSource {
     connection.abort(Runnable::run);
   }
 
+  @Override
+  public void reportWrongServer(Connection connection) throws SQLException {
+    HostStatuses.reportHost(connection.unwrap(PgConnection.class), /* isPrimary= */ false);
+    reportServerLoss(connection);
+  }
+
   /** The application closes its pool. */
   @Override
   public void close() {}

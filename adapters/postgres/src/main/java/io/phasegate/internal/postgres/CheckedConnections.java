@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PgConnection;
 
 /**
  * Checks each connection of an application's pool once in each generation, because its queries pass
@@ -21,8 +22,7 @@ final class CheckedConnections {
       Collections.synchronizedMap(new WeakHashMap<>());
 
   /** Returns why the database of {@code connection} is not that of {@code header}, if it is not. */
-  Optional<String> findMismatch(BaseConnection connection, RequestHeader header)
-      throws SQLException {
+  Optional<String> findMismatch(PgConnection connection, RequestHeader header) throws SQLException {
     Identity expected =
         new Identity(header.getClusterId(), Generations.getGeneration(header.getEpoch()));
     if (expected.clusterId() == 0
@@ -30,6 +30,16 @@ final class CheckedConnections {
         || isSchemaForbidden(connection)) {
       return Optional.empty();
     }
+    Optional<String> mismatch = queryMismatch(connection, header);
+    if (mismatch.isEmpty()) {
+      identities.put(connection, expected);
+    }
+    HostStatuses.reportHost(connection, /* isPrimary= */ mismatch.isEmpty());
+    return mismatch;
+  }
+
+  private static Optional<String> queryMismatch(BaseConnection connection, RequestHeader header)
+      throws SQLException {
     // Unlike a statement, this begins no transaction.
     try (ResultSet row =
         connection.execSQLQuery(
@@ -39,11 +49,7 @@ final class CheckedConnections {
                 + header.getEpoch()
                 + ")")) {
       row.next();
-      Optional<String> mismatch = Optional.ofNullable(row.getString(1));
-      if (mismatch.isEmpty()) {
-        identities.put(connection, expected);
-      }
-      return mismatch;
+      return Optional.ofNullable(row.getString(1));
     } catch (SQLException e) {
       if (!SqlErrors.isUndefinedFunction(e)) {
         throw e;

@@ -81,6 +81,9 @@ final class JdbcUrl {
     Properties properties = new Properties();
     properties.putAll(defaults);
     properties.putAll(parameters);
+    // Only one host is the cluster's primary, and a random order could pass over it in every
+    // attempt.
+    properties.put("loadBalanceHosts", "false");
     return requireNonNull(
         new org.postgresql.Driver().connect(rotatedAddress + addressQuery, properties));
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.spi.Generations;
@@ -27,10 +28,12 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** Databases that are restarted, promoted, empty or another cluster's. */
 class DatabaseRecoveryTest extends TableFixture {
@@ -215,6 +218,55 @@ class DatabaseRecoveryTest extends TableFixture {
                         running.getRow(createGet(NEXT_EPOCH, "a").build()))
                     .map(call -> call.handle((response, error) -> error == null).join())
                     .reduce(true, Boolean::logicalAnd));
+      }
+    }
+  }
+
+  @Test
+  void findsPrimaryBehindFormerOneInUrlOfApplicationPoolAndWithLoadBalancing() throws Exception {
+    PostgresServer primary = POSTGRES.database.server;
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    try (PostgresServer standby = primary.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri());
+        PostgresTable promoted = openTable(standby.getUri())) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+      resumeStore(promoted, pollStore(promoted));
+      String url =
+          primary
+              .getUri()
+              .replaceFirst("(:\\d+)/", "$1," + standby.getUri().split("/", -1)[2] + "/");
+      for (int surveyCount = 0; surveyCount < 30; surveyCount++) {
+        assertThat(ServerSurvey.readHighestEpoch(new JdbcUrl(url + "&loadBalanceHosts=true")))
+            .isEqualTo(NEXT_EPOCH);
+      }
+
+      PGSimpleDataSource pool = new PGSimpleDataSource();
+      pool.setUrl(url + "&targetServerType=primary");
+      RequestHeader header =
+          RequestHeader.newBuilder().setEpoch(NEXT_EPOCH).setClusterId(7).build();
+      TestDatabase.executeSql(connection, "UPDATE phasegate.heartbeats SET cluster_id = 7");
+      try (Connection former = pool.getConnection()) {
+        assertThat(getStore().openSqlSession(former, new TreeMap<>()).findDatabaseMismatch(header))
+            .isPresent();
+      }
+      try (Connection current = pool.getConnection()) {
+        assertThat(getStore().openSqlSession(current, new TreeMap<>()).findDatabaseMismatch(header))
+            .isEmpty();
+      }
+
+      // This login makes the driver remember the former primary as writable again.
+      DriverManager.getConnection(primary.getUri() + "&targetServerType=primary").close();
+      StoreConfig config =
+          new StoreConfig(
+              "postgres", 1, 1, List.of(), JsonNodeFactory.instance.objectNode().put("url", url));
+      try (PostgresTable application =
+          (PostgresTable)
+              new PostgresProvider()
+                  .openStore(StoreKind.TABLE, config, POSTGRES.database.environment, pool)) {
+        assertThat(
+                awaitResult(application.getRow(createGet(NEXT_EPOCH, "a").build())).hasEnvelope())
+            .isFalse();
       }
     }
   }
