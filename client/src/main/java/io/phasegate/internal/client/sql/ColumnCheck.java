@@ -4,6 +4,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.SqlSession;
 import io.phasegate.internal.client.operation.Attempt;
 import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import java.sql.SQLException;
@@ -15,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 record ColumnCheck(SqlSession session, OperationRunner runner, Admission admission) {
   private static final String STATEMENT_COMPLETION_UNKNOWN = "40003";
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** Throws if the build is not admitted. */
@@ -42,6 +44,28 @@ record ColumnCheck(SqlSession session, OperationRunner runner, Admission admissi
       if (runner.getEnvironment().getMonotonicNanos() - startNanos >= TIMEOUT.toNanos()) {
         throw SqlTransaction.createRefusal(
             new PhasegateException(ErrorCode.UNAVAILABLE, problem.get()));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /**
+   * Returns the first attempt after the coordinator has verified the columns of a database that has
+   * crashed or was restored. It holds no epoch meanwhile, because the verification ends with a
+   * step.
+   */
+  static Attempt waitForVerification(OperationRunner runner) {
+    long startNanos = runner.getEnvironment().getMonotonicNanos();
+    while (true) {
+      Attempt admitted = runner.runBlocking(attempt -> attempt);
+      try {
+        SqlTableRules.checkColumnsVerified(admitted.state());
+        return admitted;
+      } catch (PhasegateException e) {
+        if (runner.getEnvironment().getMonotonicNanos() - startNanos
+            >= VERIFICATION_TIMEOUT.toNanos()) {
+          throw e;
+        }
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }

@@ -8,7 +8,6 @@ import io.phasegate.core.store.SqlSession.TaggedSql;
 import io.phasegate.internal.client.operation.Attempt;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.table.RowCommitter;
-import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.RequestHeader;
 import java.lang.reflect.Method;
 import java.sql.Connection;
@@ -82,11 +81,10 @@ public final class FencedConnection extends JdbcProxy<Connection> {
 
   private Attempt getAdmittedAttempt() throws SQLException {
     try {
-      return runner.runBlocking(
-          attempt -> {
-            SqlTableRules.checkColumnsVerified(attempt.state());
-            return attempt;
-          });
+      Attempt admitted = runner.runBlocking(attempt -> attempt);
+      return admitted.state().getUnverifiedSqlTablesCount() == 0
+          ? admitted
+          : ColumnCheck.waitForVerification(runner);
     } catch (PhasegateException e) {
       throw SqlTransaction.createRefusal(e);
     }
