@@ -16,7 +16,7 @@ and X42) are refusals, unknown outcomes, intended behaviour or upgrade steps. It
 | X13 | Two builds starve each other on a hot key | Fixed |
 | X14 | A cache-only entry is lost after 3 s of silence | Fixed. After an eviction and a restart a miss is the only safe answer. **Open:** with one Redis server down, a key that another lacks is refused until a comparison has copied it |
 | X15 | A contract omits a silent cache replica | Fixed |
-| X18 | A changed `derive`, or a loader that reads a standby, gives an outdated entry | **Open.** The library cannot see what that code does; the manual tells how to avoid it |
+| X18 | A changed `derive`, or a loader that reads a standby, gives an outdated entry | **Partly fixed** ([standby](bug-loader-reads-standby.md)). The library cannot see what other code does; the manual tells how to avoid it |
 | X19 | An old build's write of the value that it sees is invisible | Known; the bytes equal those of no edit |
 | X20 | A field that equals its derived value follows its source; a changed key makes a new element | The first is known. No fix for the second: it has the bytes of a removal and an insertion |
 | X21 | Erased values stay in residuals | Partly fixed; the rest is known |

@@ -24,6 +24,7 @@ import io.phasegate.internal.store.driver.SecretReferences;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -156,9 +157,29 @@ final class SqlCommand extends OperatorCommand {
         }
       }
       if (!dryRun) {
-        connection.commit();
+        commitTransaction(connection);
         CacheRenewal.awaitRenewal(environment, table, runner.getState(), earlierStamps, options);
       }
+    }
+  }
+
+  /** No timeout of the server ends the wait for a synchronous standby. */
+  private void commitTransaction(Connection connection) throws SQLException {
+    Duration timeout = options.getTimeout(Duration.ZERO);
+    if (!timeout.isZero()) {
+      connection.setNetworkTimeout(
+          Runnable::run, (int) Math.min(Integer.MAX_VALUE, timeout.toMillis()));
+    }
+    try {
+      connection.commit();
+    } catch (SQLException e) {
+      if (e.getCause() instanceof SocketTimeoutException && !timeout.isZero()) {
+        throw PhasegateException.createUnknownOutcome(
+            ErrorCode.TIMEOUT,
+            "the database has not answered within timeout=%s, and may have committed the command; check its synchronous standbys"
+                .formatted(timeout));
+      }
+      throw e;
     }
   }
 

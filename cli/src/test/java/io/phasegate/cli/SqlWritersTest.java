@@ -24,7 +24,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -179,6 +181,90 @@ class SqlWritersTest {
           .isInstanceOfSatisfying(
               SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("08007"));
       assertThatThrownBy(query::get).hasMessageContaining("confirm that the server is the primary");
+    }
+  }
+
+  @Test
+  void cachesNoValueThatLoaderReadFromStandby() throws Exception {
+    assertThat(readAfterLoadFromStandby(/* usesWrapper= */ true)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library cannot see a query on a connection that it has not wrapped",
+      withExceptions = AssertionError.class)
+  void cachesNoValueThatLoaderReadFromStandbyWithoutWrapper() throws Exception {
+    assertThat(readAfterLoadFromStandby(/* usesWrapper= */ false)).isEmpty();
+  }
+
+  /** Returns the entry of a row after a loader has read its replaced value. */
+  private Optional<Card> readAfterLoadFromStandby(boolean usesWrapper) throws Exception {
+    ThreadLocal<String> routedUrl = ThreadLocal.withInitial(cluster.server::getUri);
+    PGSimpleDataSource router =
+        new PGSimpleDataSource() {
+          private static final long serialVersionUID = 1;
+
+          @Override
+          public Connection getConnection() throws SQLException {
+            return DriverManager.getConnection(routedUrl.get());
+          }
+        };
+    try (PostgresServer standby =
+            cluster.server.startStandby(directory, List.of("recovery_min_apply_delay=1h"));
+        Phasegate session =
+            cluster
+                .createBuilder("1")
+                .dataSource(router)
+                .cacheBinding(PRODUCTS, CARD, "card:")
+                .connect()) {
+      SqlCache<Card> cards = session.getSqlCache(PRODUCTS, CARD, "card:");
+      SqlCache.Loader<Card, SQLException> loader =
+          () -> {
+            routedUrl.set(standby.getUri());
+            try (Connection connection =
+                (usesWrapper ? session.getDataSource() : router).getConnection()) {
+              return Optional.of(
+                  new Card(executeSql(connection, "SELECT title FROM products").get(0)));
+            } finally {
+              routedUrl.remove();
+            }
+          };
+      try (Connection connection = session.getDataSource().getConnection()) {
+        executeSql(connection, "UPDATE products SET title = 'new'");
+      }
+      // Once a later fill is stored, so is the loader's.
+      for (String laterKey : List.of("2", "3")) {
+        assertThat(cards.get("1", loader)).contains(new Card("old"));
+        waitUntil(
+            () ->
+                cards
+                    .get(laterKey, () -> Optional.of(new Card("")))
+                    .equals(cards.getIfPresent(laterKey)));
+      }
+      return cards.getIfPresent("1");
+    }
+  }
+
+  @Test
+  void commandEndsAtTimeoutWhileSynchronousStandbyIsDown() throws Exception {
+    cluster.executeSql("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    cluster.executeSql("SELECT pg_reload_conf()");
+    try {
+      waitUntil(
+          () ->
+              !cluster
+                  .executeSql("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                  .isEmpty());
+
+      CommandResult result =
+          CompletableFuture.supplyAsync(
+                  () -> runSql("INSERT INTO notes VALUES ('new')", "--timeout=1s"))
+              .get(60, TimeUnit.SECONDS);
+
+      assertThat(result.errors()).contains("TIMEOUT", "may have committed");
+    } finally {
+      cluster.executeSql("ALTER SYSTEM RESET synchronous_standby_names");
+      cluster.executeSql("SELECT pg_reload_conf()");
     }
   }
 

@@ -72,6 +72,11 @@ public interface SqlSession {
     return true;
   }
 
+  /** Returns whether {@link #confirmPrimary} has found a standby, whose rows can be outdated. */
+  default boolean isStandby() {
+    return false;
+  }
+
   /** Returns false only if the server confirms that the open transaction has written nothing. */
   default boolean mayHaveWritten() {
     return true;

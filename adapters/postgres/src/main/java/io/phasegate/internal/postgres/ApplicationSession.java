@@ -120,6 +120,11 @@ final class ApplicationSession implements SqlSession {
   }
 
   @Override
+  public boolean isStandby() {
+    return table.primaryLeases.isStandby(driverConnection);
+  }
+
+  @Override
   public TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException {
     StringBuilder comment =
         new StringBuilder("/*phasegate ").append(columnTypesLabel).append(formatVersions());

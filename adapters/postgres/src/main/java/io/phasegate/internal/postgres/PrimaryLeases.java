@@ -17,7 +17,9 @@ final class PrimaryLeases {
   /** For a role that may not use the schema {@code phasegate}. */
   private static final long PRIVILEGE_CHECK_INTERVAL_MILLIS = 3_000;
 
-  private final Map<BaseConnection, Long> expiryNanosByConnection =
+  private record Lease(long expiryNanos, boolean isStandby) {}
+
+  private final Map<BaseConnection, Lease> leasesByConnection =
       Collections.synchronizedMap(new WeakHashMap<>());
   private final LongSupplier clock;
 
@@ -27,12 +29,18 @@ final class PrimaryLeases {
 
   /** Returns whether the lease is valid, and otherwise advances its renewal. The caller is idle. */
   boolean confirmPrimary(BaseConnection connection) throws SQLException {
-    Long expiryNanos = expiryNanosByConnection.get(connection);
-    if ((expiryNanos != null && clock.getAsLong() - expiryNanos < 0) || loadLease(connection)) {
+    Lease lease = leasesByConnection.get(connection);
+    if ((lease != null && clock.getAsLong() - lease.expiryNanos() < 0) || loadLease(connection)) {
       return true;
     }
     probeStandbys(connection);
     return loadLease(connection);
+  }
+
+  /** Returns whether the server was a standby when its lease was last read. */
+  boolean isStandby(BaseConnection connection) {
+    Lease lease = leasesByConnection.get(connection);
+    return lease != null && lease.isStandby();
   }
 
   /** Runs a transaction that can write, whatever the defaults of the idle {@code connection}. */
@@ -52,15 +60,18 @@ final class PrimaryLeases {
 
   private boolean loadLease(BaseConnection connection) throws SQLException {
     long startNanos = clock.getAsLong();
-    long leaseMillis = PRIVILEGE_CHECK_INTERVAL_MILLIS;
-    if (!CheckedConnections.isSchemaForbidden(connection)) {
-      try (ResultSet row = connection.execSQLQuery("SELECT phasegate.get_lease_millis()")) {
-        row.next();
-        leaseMillis = row.getLong(1);
-      }
+    String leaseExpression =
+        CheckedConnections.isSchemaForbidden(connection)
+            ? Long.toString(PRIVILEGE_CHECK_INTERVAL_MILLIS)
+            : "phasegate.get_lease_millis()";
+    try (ResultSet row =
+        connection.execSQLQuery("SELECT " + leaseExpression + ", pg_is_in_recovery()")) {
+      row.next();
+      long leaseMillis = row.getLong(1);
+      leasesByConnection.put(
+          connection,
+          new Lease(startNanos + TimeUnit.MILLISECONDS.toNanos(leaseMillis), row.getBoolean(2)));
+      return leaseMillis > 0;
     }
-    expiryNanosByConnection.put(
-        connection, startNanos + TimeUnit.MILLISECONDS.toNanos(leaseMillis));
-    return leaseMillis > 0;
   }
 }

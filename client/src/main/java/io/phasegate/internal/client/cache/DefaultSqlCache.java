@@ -4,8 +4,10 @@ import io.phasegate.client.cache.SqlCache;
 import io.phasegate.internal.client.operation.BlockingCalls;
 import io.phasegate.internal.client.sql.JoinedTransactions;
 import io.phasegate.internal.client.sql.SqlTransaction;
+import io.phasegate.internal.client.sql.StandbyReads;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +33,15 @@ public final class DefaultSqlCache<T> extends SqlCache<T> {
       return new SqlCache.Lookup<>(getIfPresent(rowKey), value -> {});
     }
     Optional<SqlTransaction> joined = transactions.findTransaction();
+    BooleanSupplier hasReadStandby = StandbyReads.watchThread();
     AtomicReference<@Nullable Consumer<T>> fill = new AtomicReference<>();
     return new SqlCache.Lookup<>(
         entries.lookUp(rowKey, fill::set).result().getOrThrow(),
         value -> {
           Consumer<T> filler = fill.get();
-          // The loader may have read an uncommitted write.
+          // The loader may have read a replaced row, or an uncommitted write.
           if (filler != null
+              && !hasReadStandby.getAsBoolean()
               && joined.stream().allMatch(SqlTransaction::isOpen)
               && transactions.listReadingTransactions().stream()
                   .noneMatch(SqlTransaction::mayHaveWritten)) {

@@ -115,6 +115,9 @@ final class FencedStatement extends JdbcProxy<Statement> {
   private @Nullable Object executeStatement(Method method, Object[] arguments) throws SQLException {
     long generation = Generations.getGeneration(connection.getAdmittedHeader().getEpoch());
     connection.checkDatabase();
+    if (session.isStandby()) {
+      StandbyReads.recordStatement();
+    }
     if (!connection.delegate.getAutoCommit()) {
       Object result = executeDelegate(method, arguments);
       if (isPreparedWithEpoch) {
