@@ -3,6 +3,7 @@ package io.phasegate.spring;
 import java.sql.Connection;
 import java.util.stream.Stream;
 import org.hibernate.engine.spi.SessionImplementor;
+import org.hibernate.resource.transaction.spi.TransactionStatus;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.util.ClassUtils;
@@ -36,6 +37,22 @@ final class PersistenceContexts {
 
   static boolean hasTransactionInProgress() {
     return HAS_HIBERNATE && streamSessions().anyMatch(SessionImplementor::isTransactionInProgress);
+  }
+
+  /**
+   * Returns whether a session holds {@code connection} outside a transaction. In the callbacks of a
+   * rollback, the session itself still reports its transaction as in progress.
+   */
+  static boolean isBetweenTransactions(Connection connection) {
+    return HAS_HIBERNATE
+        && streamSessions()
+            .map(session -> session.getJdbcCoordinator().getLogicalConnection())
+            .anyMatch(
+                logical ->
+                    logical.isPhysicallyConnected()
+                        && logical.getPhysicalConnection().equals(connection)
+                        && logical.getPhysicalJdbcTransaction().getStatus()
+                            != TransactionStatus.ACTIVE);
   }
 
   static boolean hasUnflushedChanges() {

@@ -63,15 +63,14 @@ final class SpringTransactions implements TransactionExecutionListener {
 
   private static boolean isCompleted(ConnectionHolder holder) {
     Completion completion = COMPLETIONS_BY_HOLDER.get().get(holder);
-    if (completion != null) {
-      // Hibernate runs its own after-commit callbacks before Spring reports the completion.
-      return completion.completed
-          || (JoinedTransactions.hasEndedTransaction(holder.getConnection())
-              && PersistenceContexts.streamIdleConnections()
-                  .anyMatch(holder.getConnection()::equals));
+    // Hibernate runs its own callbacks before Spring reports the completion.
+    if ((completion != null && completion.completed)
+        || PersistenceContexts.isBetweenTransactions(holder.getConnection())) {
+      return true;
     }
     // A transaction manager that is not a bean has no listener.
-    return JoinedTransactions.hasEndedTransaction(holder.getConnection())
+    return completion == null
+        && JoinedTransactions.hasEndedTransaction(holder.getConnection())
         && !PersistenceContexts.hasTransactionInProgress();
   }
 
