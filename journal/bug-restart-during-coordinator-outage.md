@@ -8,4 +8,6 @@
   revisions and sequences repeat and the cache has rows that the table lacks. Only a new generation repairs that, and only the coordinator starts one.
 - **Rejected.** A running process as the witness: it knows its own writes, and not those of the others. A standby as the witness: it can
   have been copied with the server.
-- **Test.** `KnownIssuesTest.servesAfterCleanRestartWithoutCoordinator` is expected to fail.
+- **Nor for a standby that fails during the outage.** The primary and its processes then hear from neither the standby nor the coordinator, exactly as when a partition
+  separates them from both and the standby is promoted. Serving in the first case loses acknowledged writes in the second.
+- **Tests.** `KnownIssuesTest.servesAfterCleanRestartWithoutCoordinator` and `PrimaryLeaseTest.servesWithoutCoordinatorAfterStandbyHasFailed` are expected to fail.

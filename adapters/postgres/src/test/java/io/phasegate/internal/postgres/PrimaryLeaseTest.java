@@ -3,6 +3,7 @@ package io.phasegate.internal.postgres;
 import static io.phasegate.store.conformance.TableFixtures.createGet;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.protocol.CommitResponse;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A primary with an asynchronous standby that the coordinator no longer polls. */
 class PrimaryLeaseTest extends TableFixture {
@@ -50,7 +52,7 @@ class PrimaryLeaseTest extends TableFixture {
     }
     waitForStandbyCount(0);
     // The coordinator can reach this server once more, soon after it has found the standby.
-    executeSql("UPDATE phasegate.primary_leases SET standby_time = now() + interval '1 hour'");
+    executeSql("UPDATE phasegate.known_standbys SET standby_time = now() + interval '1 hour'");
     awaitResult(getStore().getRecoveryState(0));
     expireLease();
 
@@ -65,10 +67,52 @@ class PrimaryLeaseTest extends TableFixture {
   }
 
   @Test
+  void acceptsNoOtherStandbyInsteadOfKnownOne() throws Exception {
+    assertThat(renewsLeaseThroughOtherStandby("cluster_name=other")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the primary knows only the name and the address of a standby",
+      withExceptions = AssertionError.class)
+  void acceptsNoOtherStandbyWithNameAndAddressOfKnownOne() throws Exception {
+    assertThat(renewsLeaseThroughOtherStandby()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a standby that has failed looks like one that was promoted beside the coordinator",
+      withExceptions = AssertionError.class)
+  void servesWithoutCoordinatorAfterStandbyHasFailed() throws Exception {
+    standby.kill();
+    waitForStandbyCount(0);
+    expireLease();
+
+    assertThatCode(() -> getRow(1, "a")).doesNotThrowAnyException();
+  }
+
+  private boolean renewsLeaseThroughOtherStandby(String... settings) throws Exception {
+    standby.close();
+    waitForStandbyCount(0);
+    standby = POSTGRES.database.server.startStandby(directory, List.of(settings));
+    expireLease();
+    executeSql("SELECT phasegate.probe_standbys()");
+    TestDatabase.waitUntil(
+        () ->
+            !executeSql(
+                    "SELECT store FROM phasegate.primary_leases, phasegate.list_standbys() WHERE received_lsn >= probe_lsn")
+                .isEmpty());
+    // A probe that is older than a lease would only be repeated.
+    executeSql(
+        "UPDATE phasegate.primary_leases SET probe_time = now(); SELECT phasegate.probe_standbys()");
+    return executeSql("SELECT probe_lsn IS NULL FROM phasegate.primary_leases").contains("t");
+  }
+
+  @Test
   void forgetsRemovedStandby() throws Exception {
     standby.kill();
     waitForStandbyCount(0);
-    executeSql("UPDATE phasegate.primary_leases SET standby_time = now() - interval '11 seconds'");
+    executeSql("UPDATE phasegate.known_standbys SET standby_time = now() - interval '11 seconds'");
     awaitResult(getStore().getRecoveryState(0));
     expireLease();
 
@@ -82,7 +126,7 @@ class PrimaryLeaseTest extends TableFixture {
     try {
       standby.restart();
       waitForStandbyCount(2);
-      executeSql("DELETE FROM phasegate.primary_leases");
+      executeSql("DELETE FROM phasegate.primary_leases; DELETE FROM phasegate.known_standbys");
       pollUntilStandbyIsCounted();
       expireLease();
 
@@ -109,7 +153,7 @@ class PrimaryLeaseTest extends TableFixture {
   private static void waitForStandbyCount(int expectedCount) throws Exception {
     TestDatabase.waitUntil(
         () ->
-            executeSql("SELECT phasegate.count_standbys('0/0')")
+            executeSql("SELECT count(*) FROM phasegate.list_standbys()")
                 .contains(Integer.toString(expectedCount)));
   }
 

@@ -128,14 +128,22 @@ $$;
 CREATE UNLOGGED TABLE phasegate.primary_leases (
   store text PRIMARY KEY,
   renewal_time timestamptz NOT NULL,
-  -- The highest number of standbys that the coordinator has recently found, and when it last did.
+  -- The number of the store's rows in known_standbys.
   standby_count bigint NOT NULL DEFAULT 0,
-  standby_time timestamptz NOT NULL DEFAULT '-infinity',
   -- The position of each standby's connection at the coordinator's last poll, by process ID.
   standby_positions jsonb,
   -- A log record that was written at probe_time. A standby that has it was not yet promoted then.
   probe_lsn pg_lsn,
   probe_time timestamptz
+);
+
+-- The standbys that the coordinator has recently found. Several with one name are numbered from 1.
+CREATE UNLOGGED TABLE phasegate.known_standbys (
+  store text,
+  standby_name text,
+  standby_number bigint,
+  standby_time timestamptz NOT NULL,
+  PRIMARY KEY (store, standby_name, standby_number)
 );
 
 -- Not positive if the coordinator may have resumed a promoted standby.
@@ -146,15 +154,20 @@ LANGUAGE sql AS $$
     ELSE renewal_time + interval '3 seconds' - clock_timestamp() END
 $$;
 
--- The connections of the physical standbys. Empty without pg_monitor.
-CREATE FUNCTION phasegate.list_standbys(OUT sender_id integer, OUT received_lsn pg_lsn) RETURNS SETOF record
-LANGUAGE sql AS $$
-  SELECT pid, write_lsn FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn IS NOT NULL
+-- The connections of the physical standbys. Empty without pg_monitor. The name outlasts a reconnection.
+CREATE FUNCTION phasegate.list_standbys(OUT sender_id integer, OUT standby_name text, OUT received_lsn pg_lsn)
+RETURNS SETOF record LANGUAGE sql AS $$
+  SELECT pid, concat(application_name, '@', client_addr), write_lsn FROM pg_stat_replication
+  WHERE state = 'streaming' AND replay_lsn IS NOT NULL
     AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')
 $$;
 
-CREATE FUNCTION phasegate.count_standbys(min_lsn pg_lsn) RETURNS bigint LANGUAGE sql AS $$
-  SELECT count(*) FROM phasegate.list_standbys() WHERE received_lsn >= min_lsn
+-- A standby that the coordinator has not found cannot replace a known one, which may have been promoted.
+CREATE FUNCTION phasegate.has_reached_standbys(store_name text, min_lsn pg_lsn) RETURNS boolean
+LANGUAGE sql AS $$
+  SELECT NOT EXISTS (
+    SELECT standby_name FROM phasegate.known_standbys WHERE store = store_name
+    EXCEPT ALL SELECT standby_name FROM phasegate.list_standbys() WHERE received_lsn >= min_lsn)
 $$;
 
 -- For the coordinator. A standby's former connection can outlast its next, so only those count that have
@@ -164,18 +177,21 @@ CREATE FUNCTION phasegate.renew_lease(store_name text) RETURNS void LANGUAGE plp
 DECLARE
   earlier_positions jsonb;
   current_positions jsonb;
-  current_count bigint;
 BEGIN
   INSERT INTO phasegate.primary_leases VALUES (store_name, now())
   ON CONFLICT (store) DO UPDATE SET renewal_time = now(), probe_lsn = NULL
   RETURNING standby_positions INTO earlier_positions;
-  SELECT jsonb_object_agg(sender_id, received_lsn),
-    count(*) FILTER (WHERE received_lsn > (earlier_positions ->> sender_id::text)::pg_lsn)
-  INTO current_positions, current_count FROM phasegate.list_standbys();
-  UPDATE phasegate.primary_leases SET standby_positions = current_positions WHERE store = store_name;
-  UPDATE phasegate.primary_leases SET standby_count = current_count, standby_time = now()
-  WHERE store = store_name
-    AND (standby_count <= current_count OR standby_time < now() - interval '10 seconds');
+  WITH standbys AS (SELECT * FROM phasegate.list_standbys()),
+  recorded AS (
+    INSERT INTO phasegate.known_standbys
+    SELECT store_name, standby_name, row_number() OVER (PARTITION BY standby_name), now() FROM standbys
+    WHERE received_lsn > (earlier_positions ->> sender_id::text)::pg_lsn
+    ON CONFLICT (store, standby_name, standby_number) DO UPDATE SET standby_time = now())
+  SELECT jsonb_object_agg(sender_id, received_lsn) INTO current_positions FROM standbys;
+  DELETE FROM phasegate.known_standbys WHERE store = store_name AND standby_time < now() - interval '10 seconds';
+  UPDATE phasegate.primary_leases SET standby_positions = current_positions,
+    standby_count = (SELECT count(*) FROM phasegate.known_standbys WHERE store = store_name)
+  WHERE store = store_name;
 END $$;
 
 -- Renews each expired lease whose probe has reached every standby, or else writes a probe, which the
@@ -190,7 +206,7 @@ BEGIN
     WHERE standby_count > 0 AND phasegate.get_remaining_lease(renewal_time) <= '0' FOR UPDATE SKIP LOCKED
   LOOP
     CONTINUE WHEN lease.probe_lsn IS NOT NULL
-      AND phasegate.count_standbys(lease.probe_lsn) < lease.standby_count;
+      AND NOT phasegate.has_reached_standbys(lease.store, lease.probe_lsn);
     IF lease.probe_lsn IS NOT NULL AND phasegate.get_remaining_lease(lease.probe_time) > '0' THEN
       UPDATE phasegate.primary_leases SET renewal_time = probe_time, probe_lsn = NULL
       WHERE store = lease.store;
