@@ -11,6 +11,9 @@ import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Runs the commands of a batch, and reports their sessions to the coordinator. Thread-safe. */
@@ -21,13 +24,16 @@ final class BatchHandler {
   private final EntryOperations operations;
   private final SessionActivity activity;
   private final Counter staleWrites;
+  private final Consumer<List<EntryKey>> contractedKeyListener;
 
   BatchHandler(
       ReplicaMemory memory,
       ReplicaFence fence,
       StartNumbers startNumbers,
       SessionActivity activity,
-      Counter staleWrites) {
+      Counter staleWrites,
+      Consumer<List<EntryKey>> contractedKeyListener) {
+    this.contractedKeyListener = contractedKeyListener;
     this.memory = memory;
     this.operations = new EntryOperations(memory, fence, startNumbers);
     this.activity = activity;
@@ -59,6 +65,7 @@ final class BatchHandler {
     long nowNanos = memory.getElapsedNanos();
     int staleCount = 0;
     long responseBytes = 0;
+    List<EntryKey> contractedKeys = new ArrayList<>();
     for (EntryCommand command : batch.getCommandsList()) {
       activity.recordRequest(command.getHeader().getSessionId());
       try {
@@ -69,6 +76,9 @@ final class BatchHandler {
               "the batch's earlier replies have responseBytes=" + responseBytes);
         }
         EntryReply reply = operations.runCommand(batch, command, nowNanos);
+        if (reply.hasFailure() && reply.equals(EntryOperations.NOT_CONVERTED)) {
+          contractedKeys.add(EntryKey.of(command.getFormat(), command.getKey()));
+        }
         responseBytes += reply.getSerializedSize();
         response.addReplies(reply);
       } catch (PhasegateException e) {
@@ -81,6 +91,9 @@ final class BatchHandler {
         }
         response.addReplies(EntryReply.newBuilder().setFailure(e.getFailure()));
       }
+    }
+    if (!contractedKeys.isEmpty()) {
+      contractedKeyListener.accept(contractedKeys);
     }
     return response.setToken(memory.issueToken()).build();
   }

@@ -86,13 +86,25 @@ public final class CacheNode implements NodeService {
         .register(context.meterRegistry());
     Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
     CacheNode node = new CacheNode(context, memory, peers);
+    ContractedEntries contractedEntries =
+        new ContractedEntries(memory, node.fence, node.copier::fetchEntries);
+    EntryScanner scanner =
+        new EntryScanner(
+            memory,
+            node.fence,
+            shard % config.replicaCount(),
+            contractedEntries::tryReplaceEntries);
+    node.fence.setRaiseListener(
+        new ContractedEntrySweeper(node.controlLoop, memory, node.fence, scanner, contractedEntries)
+            ::requestSweep);
     BatchHandler batchHandler =
         new BatchHandler(
             memory,
             node.fence,
             node.startNumbers,
             node.member.getSessionActivity(),
-            context.meterRegistry().counter("phasegate.store.stale.writes"));
+            context.meterRegistry().counter("phasegate.store.stale.writes"),
+            contractedEntries::tryReplaceEntries);
     context
         .handlers()
         .register(
@@ -105,12 +117,7 @@ public final class CacheNode implements NodeService {
               return CompletableFuture.completedFuture(batchHandler.runBatch(batch));
             });
     node.registerStoreMethods(
-        new BackfillOperations(memory, node.fence, node.startNumbers),
-        new EntryScanner(
-            memory,
-            node.fence,
-            shard % config.replicaCount(),
-            new ContractedEntries(memory, node.fence, node.copier::fetchEntries)::replaceEntries));
+        new BackfillOperations(memory, node.fence, node.startNumbers), scanner);
     node.registerRecoveryMethods(
         new CopySource(memory, node.fence, node.startNumbers, peers, node.admission));
     node.registerMethod(

@@ -35,6 +35,16 @@ final class EntryOperations {
                   .setMessage(EntryCopier.COPYING_REASON))
           .build();
 
+  /** The reply for a cache-only entry that {@link ContractedEntries} has yet to replace. */
+  static final EntryReply NOT_CONVERTED =
+      EntryReply.newBuilder()
+          .setFailure(
+              Failure.newBuilder()
+                  .setCode(ErrorCode.UNAVAILABLE)
+                  .setMessage(
+                      "the cache replica has missed a contract, and has not yet received the entry's conversion from a peer"))
+          .build();
+
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
@@ -65,12 +75,15 @@ final class EntryOperations {
                 .formatted(memory.getRemovalQueues().getCapacity()));
       }
       Target target = new Target(segment, key, segment.findEntry(key, nowNanos), nowNanos);
-      if (target.entry == null
-          && memory.isAwaitingCopies()
-          && (command.getKind() == EntryCommand.Kind.READ
-              || command.getKind() == EntryCommand.Kind.RESERVE)) {
+      if (command.getKind() == EntryCommand.Kind.READ
+          || command.getKind() == EntryCommand.Kind.RESERVE) {
         // As part of a majority, this replica would turn an entry that its peers hold into a miss.
-        return NOT_COPIED;
+        if (target.entry == null && memory.isAwaitingCopies()) {
+          return NOT_COPIED;
+        }
+        if (target.entry != null && isAwaitingConversion(state, command, target.entry)) {
+          return NOT_CONVERTED;
+        }
       }
       return switch (command.getKind()) {
         case READ -> readEntry(command, target);
@@ -294,6 +307,17 @@ final class EntryOperations {
     return command.getMergeBelowVersion() != 0
         && (stored.getVersion() < command.getMergeBelowVersion()
             || stored.hasFlag(Flag.HAS_RESIDUALS));
+  }
+
+  /** A caller with a higher epoch may know of a contract that {@code state} does not show yet. */
+  private static boolean isAwaitingConversion(
+      FleetState state, EntryCommand command, StoredEntry entry) {
+    return !isReadable(command, entry)
+        && !entry.hasFlag(Flag.TABLE_BACKED)
+        && !entry.isTombstone()
+        && (command.getHeader().getEpoch() > state.getEpoch()
+            || !ContractedEntries.getLiveVersions(state, command.getFormat())
+                .contains(entry.getVersion()));
   }
 
   private static boolean isReadable(EntryCommand command, StoredEntry entry) {

@@ -5,7 +5,6 @@ import io.phasegate.core.store.FenceRules;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.store.cache.StoredEntry.Field;
 import io.phasegate.internal.store.cache.StoredEntry.Flag;
-import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
@@ -75,7 +74,8 @@ final class EntryScanner {
     return response;
   }
 
-  private ScanResponse scanRecords(ScanRequest request, List<EntryKey> contractedKeys) {
+  /** Adds the keys of the cache-only entries of contracted versions to {@code contractedKeys}. */
+  ScanResponse scanRecords(ScanRequest request, List<EntryKey> contractedKeys) {
     FenceRules.checkEpoch(fence.getFence(), request.getHeader());
     Limits.checkSize(
         "maxBytes", Integer.toUnsignedLong(request.getMaxBytes()), Limits.MAX_BATCH_BYTES);
@@ -166,9 +166,6 @@ final class EntryScanner {
   }
 
   private List<Integer> getLiveVersions(String format) {
-    return fence
-        .getFence()
-        .getFormatsOrDefault(format, FormatState.getDefaultInstance())
-        .getLiveVersionsList();
+    return ContractedEntries.getLiveVersions(fence.getFence(), format);
   }
 }

@@ -19,6 +19,7 @@ final class ReplicaFence {
 
   private final NodeConfig node;
   private final Runnable resetListener;
+  private volatile Runnable raiseListener = () -> {};
 
   /** The last generation whose map had this replica, or that in which it started. */
   private volatile long memberGeneration;
@@ -28,6 +29,11 @@ final class ReplicaFence {
     this.node = node;
     this.resetListener = resetListener;
     this.memory = memory;
+  }
+
+  /** {@code raiseListener} runs after each raise of a recovered fence. */
+  void setRaiseListener(Runnable raiseListener) {
+    this.raiseListener = raiseListener;
   }
 
   boolean isRecovered() {
@@ -86,6 +92,9 @@ final class ReplicaFence {
       fence = state;
       // Taking each lock waits for the operations that passed the previous fence.
       memory.visitSegments(segment -> {});
+      if (recovered) {
+        raiseListener.run();
+      }
     }
   }
 
