@@ -32,7 +32,7 @@ record HeapPosition(int tableIndex, long tupleId) {
   }
 
   private static HeapPosition decode(ByteString bound) {
-    if (bound.size() != ENCODED_BYTES) {
+    if (bound.size() != ENCODED_BYTES && bound.size() != ENCODED_BYTES + Long.BYTES) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
           "a range bound has byteCount=" + bound.size() + "; expected " + ENCODED_BYTES);
@@ -55,6 +55,17 @@ record HeapPosition(int tableIndex, long tupleId) {
   ByteString encode() {
     return ByteString.copyFrom(
         ByteBuffer.allocate(ENCODED_BYTES).put((byte) tableIndex).putLong(tupleId).flip());
+  }
+
+  /** Returns a bound that is valid only while its table has the file {@code fileId}. */
+  ByteString encodeWithFile(long fileId) {
+    return encode().concat(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, fileId)));
+  }
+
+  /** Returns whether {@code bound} names another file than {@code fileId}. */
+  static boolean hasOtherFile(ByteString bound, long fileId) {
+    return bound.size() > ENCODED_BYTES
+        && bound.substring(ENCODED_BYTES).asReadOnlyByteBuffer().getLong() != fileId;
   }
 
   long getPage() {

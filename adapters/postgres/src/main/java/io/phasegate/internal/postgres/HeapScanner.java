@@ -18,7 +18,8 @@ import java.util.TreeMap;
 
 /**
  * Splits and scans tables in physical order, which needs no index. A record that moves behind the
- * scan is found by the next count, and converted in the next pass.
+ * scan is found by the next count, and converted in the next pass. A check has no count, and scans
+ * one unbounded range. Such a scan returns to the start of a table that has been rewritten.
  */
 final class HeapScanner {
   /** Bounds the time of a scan through pages that have nothing to convert. */
@@ -55,9 +56,21 @@ final class HeapScanner {
             ExemptMessages.MIN_VERSION_MARKER);
     // A parallel scan, or an index scan for the filter, would not return rows in physical order.
     pipeline.addSetting("max_parallel_workers_per_gather", "0");
+    pipeline.addStatement(Sql.of("LOCK $1 IN ACCESS SHARE MODE", table.name()));
+    List<Long> fileIds =
+        pipeline.addQuery(
+            Sql.of("SELECT pg_relation_filenode($1::text::regclass)", table.name().text()),
+            row -> row.getLong(1));
     List<Long> pageCounts = RecordTable.addPageCountQuery(pipeline, List.of(table));
     PageReader.Page page =
         reader.readPage(pipeline, table, table.selectRecords(condition), request.getMaxBytes());
+    long fileId = fileIds.get(0);
+    boolean isUnbounded = request.getRange().getEnd().isEmpty();
+    if (isUnbounded && HeapPosition.hasOtherFile(request.getRange().getStart(), fileId)) {
+      return ScanResponse.newBuilder()
+          .setNextStart(new HeapPosition(tableIndex, 0).encodeWithFile(fileId))
+          .build();
+    }
     if (page.truncated()) {
       next = new HeapPosition(tableIndex, page.getLastRecord().tupleId() + 1);
     } else if (next.getPage() >= pageCounts.get(0)) {
@@ -69,10 +82,13 @@ final class HeapScanner {
           request.getFormat(), record.envelope().getVersion(), request.getReadableVersionsList());
       response.addRecords(record.toScannedRecord(tableIndex));
     }
-    return response
-        .setScanToken(ScanTokens.createToken(page.records()))
-        .setNextStart(next.isBefore(end) ? next.encode() : ByteString.EMPTY)
-        .build();
+    if (next.isBefore(end)) {
+      response.setNextStart(
+          isUnbounded && next.tableIndex() == tableIndex
+              ? next.encodeWithFile(fileId)
+              : next.encode());
+    }
+    return response.setScanToken(ScanTokens.createToken(page.records())).build();
   }
 
   /** Divides a range into parts with the same number of pages. */

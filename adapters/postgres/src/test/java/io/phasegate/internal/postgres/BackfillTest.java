@@ -10,15 +10,20 @@ import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.protobuf.ByteString;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +52,26 @@ class BackfillTest extends TableFixture {
 
     assertThat(sendConversions(conversions)).isZero();
     assertThat(sendConversions(prepareConversions(3, 2))).isEqualTo(2);
+  }
+
+  @Test
+  void unboundedScanReturnsToStartOfRewrittenTable() throws SQLException {
+    loadRows(200, 500);
+    ScanRequest.Builder scan = createScan(3, 0, 2);
+    Set<ByteString> locators = new HashSet<>();
+    boolean isRewritten = false;
+    do {
+      ScanResponse page = awaitResult(getStore().scanRecords(scan.build()));
+      page.getRecordsList().forEach(record -> locators.add(record.getLocator()));
+      scan.getRangeBuilder().setStart(page.getNextStart());
+      if (!isRewritten && locators.size() >= 50) {
+        isRewritten = true;
+        executeSql("CLUSTER phasegate.rows_cart USING rows_cart_pkey");
+      }
+    } while (!scan.getRange().getStart().isEmpty());
+
+    assertThat(isRewritten).isTrue();
+    assertThat(locators).hasSize(200);
   }
 
   @Test

@@ -9,13 +9,16 @@ import io.phasegate.internal.format.ConversionMonitor;
 import io.phasegate.internal.membership.backfill.LatencyRecorder;
 import io.phasegate.internal.protocol.Directive;
 import io.phasegate.internal.protocol.Heartbeat;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.QueueName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -28,6 +31,7 @@ public final class ClientMetrics implements ConversionMonitor {
   private final LatencyRecorder latencies = new LatencyRecorder();
   private final Map<OperationType, Timer> timers = new ConcurrentHashMap<>();
   private final Map<String, Integer> conversionFailureCounts = new ConcurrentHashMap<>();
+  private final Set<String> unreadableFormats = new ConcurrentSkipListSet<>();
   private final List<QueueName> consumedQueues = new CopyOnWriteArrayList<>();
 
   public ClientMetrics(Environment environment, MeterRegistry registry) {
@@ -60,6 +64,18 @@ public final class ClientMetrics implements ConversionMonitor {
     }
   }
 
+  @Override
+  public <T> T decodeRecord(Format<T> format, Envelope envelope) {
+    try {
+      return ConversionMonitor.super.decodeRecord(format, envelope);
+    } catch (PhasegateException e) {
+      if (e.getCode() == ErrorCode.CONVERSION_FAILED) {
+        unreadableFormats.add(format.getName());
+      }
+      throw e;
+    }
+  }
+
   /** Reports a consumer of {@code queue} in each heartbeat, until the result is run. */
   public Runnable addConsumer(QueueName queue) {
     consumedQueues.add(queue);
@@ -70,6 +86,10 @@ public final class ClientMetrics implements ConversionMonitor {
   public synchronized void drainTo(Heartbeat.Builder heartbeat) {
     consumedQueues.stream().distinct().forEach(heartbeat::addConsumedQueues);
     latencies.drainTo(heartbeat);
+    for (String format : unreadableFormats) {
+      unreadableFormats.remove(format);
+      heartbeat.addUnreadableFormats(format);
+    }
     for (String format : List.copyOf(conversionFailureCounts.keySet())) {
       heartbeat.putConversionFailureCounts(
           format, Objects.requireNonNull(conversionFailureCounts.remove(format)));

@@ -21,12 +21,10 @@ import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ResumeChange;
 import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.FormatCapability;
-import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.StagingTarget;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
-import io.phasegate.protocol.VersionLayout;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -108,28 +106,15 @@ final class BackfillControl implements BackfillHost {
   Set<RecordPass> listPasses() {
     CoordinatorState state = term.getState();
     Set<RecordPass> passes = new LinkedHashSet<>(state.getBackfill().listJobs());
-    for (FormatCapability capability :
-        state
-            .getMembers()
-            .streamBuilds()
-            .flatMap(build -> build.getCapabilitiesList().stream())
-            .toList()) {
-      FormatState format =
-          state.getSteps().getCommittedState().getFormatsMap().get(capability.getFormat());
-      VersionLayout newest = capability.getVersions(capability.getVersionsCount() - 1);
-      if (format != null
-          && newest.hasConverter()
-          && newest.getVersion() > format.getWriteVersion()
-          && !state.getChanges().isRollingBack(capability.getFormat())) {
-        boolean paused =
-            state.getChanges().listUnfinishedChanges(capability.getFormat()).stream()
-                .anyMatch(change -> !change.getPauseReason().isEmpty());
-        passes.add(
-            RecordPasses.createCheck(capability).toBuilder()
-                .setPaused(paused)
-                .setMaxRecordsPerSecond(MAX_CHECKED_RECORDS_PER_SECOND)
-                .build());
-      }
+    for (FormatCapability capability : state.getPlanner().listCheckedCapabilities()) {
+      boolean paused =
+          state.getChanges().listUnfinishedChanges(capability.getFormat()).stream()
+              .anyMatch(change -> !change.getPauseReason().isEmpty());
+      passes.add(
+          RecordPasses.createCheck(capability).toBuilder()
+              .setPaused(paused)
+              .setMaxRecordsPerSecond(MAX_CHECKED_RECORDS_PER_SECOND)
+              .build());
     }
     return passes;
   }

@@ -175,6 +175,7 @@ final class Leader implements MembershipListener, AutoCloseable {
       health.recordHeartbeat(connection.getMember(), heartbeat);
       heartbeat.getStaleWritersList().forEach(staleWriters::recordRefusals);
       heartbeat.getConversionFailureCountsMap().forEach(this::recordFailures);
+      heartbeat.getUnreadableFormatsList().forEach(backfill::repeatFinishedChecks);
     }
     return connection;
   }
@@ -306,7 +307,6 @@ final class Leader implements MembershipListener, AutoCloseable {
       failureRates
           .recordFailures(format, Integer.toUnsignedLong(failureCount))
           .ifPresent(reason -> backfillControl.haltChange(format, reason, HaltCause.FAILURE_RATE));
-      backfill.repeatFinishedChecks(format);
     }
   }
 

@@ -17,8 +17,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The replicated part of the backfill: checkpoints and quarantine lists. */
 public final class BackfillState {
@@ -27,7 +29,7 @@ public final class BackfillState {
 
   private static final int MAX_JOB_COUNT = 4096;
 
-  private final Map<String, FormatBackfill> formats = new TreeMap<>();
+  private final NavigableMap<String, FormatBackfill> formats = new TreeMap<>();
 
   /** Applies a committed command and returns its audit description, which may be empty. */
   public String apply(BackfillCommand command) {
@@ -59,8 +61,37 @@ public final class BackfillState {
     if (!stored.hasJob()) {
       Limits.checkSize("jobCount", listJobs().size() + 1L, MAX_JOB_COUNT);
     }
-    formats.put(key, stored.toBuilder().setJob(job).build());
-    return !stored.getJob().equals(job);
+    formats.put(key, stored.toBuilder().setJob(job).clearPausedByRecovery().build());
+    return !stored.getJob().equals(job) || stored.getPausedByRecovery();
+  }
+
+  /** Pauses the jobs that are not paused, until {@link #resumeRecoveredJobs}, and returns them. */
+  public List<RecordPass> pauseRecoveredJobs() {
+    List<RecordPass> jobs = listJobs().stream().filter(job -> !job.getPaused()).toList();
+    jobs.forEach(job -> setPausedByRecovery(job, /* isPaused= */ true));
+    return jobs;
+  }
+
+  /** Resumes the jobs of {@code format} that a recovery has paused, and returns their names. */
+  public List<String> resumeRecoveredJobs(String format) {
+    List<RecordPass> jobs =
+        formats.values().stream()
+            .filter(FormatBackfill::getPausedByRecovery)
+            .map(FormatBackfill::getJob)
+            .filter(job -> job.getFormat().equals(format))
+            .toList();
+    jobs.forEach(job -> setPausedByRecovery(job, /* isPaused= */ false));
+    return jobs.stream().map(RecordPass::getName).toList();
+  }
+
+  private void setPausedByRecovery(RecordPass job, boolean isPaused) {
+    String key = RecordPasses.formatKey(job);
+    formats.put(
+        key,
+        getStoredBackfill(key).toBuilder()
+            .setJob(job.toBuilder().setPaused(isPaused))
+            .setPausedByRecovery(isPaused)
+            .build());
   }
 
   public List<RecordPass> listJobs() {
@@ -76,6 +107,23 @@ public final class BackfillState {
    */
   public int countCheckFailures(FormatCapability capability) {
     return getStoredCheck(capability).getQuarantinedRecordsCount();
+  }
+
+  /**
+   * Like {@link #countCheckFailures}, but also for the converters of a release that lacked the
+   * newest versions of {@code capability}.
+   */
+  public int countFailuresOfChain(FormatCapability capability) {
+    return IntStream.rangeClosed(1, capability.getVersionsCount())
+        .mapToObj(
+            count ->
+                capability.toBuilder()
+                    .clearVersions()
+                    .addAllVersions(capability.getVersionsList().subList(0, count))
+                    .build())
+        .mapToInt(this::countCheckFailures)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether a client's conversion failed, and the check has not looked for it since. */
@@ -94,13 +142,36 @@ public final class BackfillState {
   }
 
   /**
-   * Returns whether a worker has begun one of the checks, and none of them has finished its latest
-   * scan.
+   * Returns whether a worker has begun a check of the format of {@code capabilities}, and none of
+   * their own checks has finished its latest scan.
    */
   public boolean isCheckRunning(List<FormatCapability> capabilities) {
-    List<FormatBackfill> checks = capabilities.stream().map(this::getStoredCheck).toList();
-    return checks.stream().anyMatch(FormatBackfill::getHadWorker)
-        && checks.stream().noneMatch(FormatBackfill::getScanFinished);
+    if (capabilities.isEmpty()) {
+      return false;
+    }
+    // The check of a replaced release counts until it is removed, and has passed on this flag.
+    String prefix = capabilities.get(0).getFormat() + "/";
+    return formats.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+            .anyMatch(FormatBackfill::getHadWorker)
+        && capabilities.stream()
+            .map(this::getStoredCheck)
+            .noneMatch(FormatBackfill::getScanFinished);
+  }
+
+  /**
+   * Removes the check with {@code key}. If a worker has run it, a change then waits for the checks
+   * of {@code successors}, which find its failures again if their converters have the same fault.
+   */
+  public void removeCheck(String key, List<FormatCapability> successors) {
+    boolean hadWorker = getStoredBackfill(key).getHadWorker();
+    formats.remove(key);
+    if (hadWorker) {
+      successors.forEach(
+          capability ->
+              formats.put(
+                  formatCheckKey(capability),
+                  getStoredCheck(capability).toBuilder().setHadWorker(true).build()));
+    }
   }
 
   /** Gives the check of {@code capability} the results of that of {@code source}. */

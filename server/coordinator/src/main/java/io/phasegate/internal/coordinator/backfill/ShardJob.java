@@ -202,7 +202,11 @@ final class ShardJob {
 
   /** Halves the range that has run longest without a split, if that is at least {@code minAge}. */
   void splitSlowestLease(Duration minAge) {
-    if (splitting || job.isNamedJob() || !pendingRanges.isEmpty() || leases.isEmpty()) {
+    // An external store can move its records, and can then repeat only a scan of the whole shard.
+    boolean needsOneRange =
+        job.isNamedJob()
+            || (job.isCheck() && context.host().listNodeIds(id.store(), id.index()).isEmpty());
+    if (splitting || needsOneRange || !pendingRanges.isEmpty() || leases.isEmpty()) {
       return;
     }
     Lease lease =

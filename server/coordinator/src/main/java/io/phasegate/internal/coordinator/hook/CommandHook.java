@@ -1,6 +1,7 @@
 package io.phasegate.internal.coordinator.hook;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,7 +36,9 @@ final class CommandHook extends BlockingHook {
       if (process.exitValue() != 0) {
         throw new IOException(describeCommand() + " ended with exitCode=" + process.exitValue());
       }
-      return process.getInputStream().readNBytes(MAX_ANSWER_BYTES + 1);
+      // The program's output is complete, but a child can keep the pipe open.
+      InputStream output = process.getInputStream();
+      return output.readNBytes(Math.min(output.available(), MAX_ANSWER_BYTES + 1));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException(describeCommand() + " was interrupted", e);

@@ -10,6 +10,7 @@ import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.BackfillCommand;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.MemberStatus.Verdict;
+import io.phasegate.internal.protocol.ResumeChange;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.MemberIdentity;
@@ -275,9 +276,13 @@ public final class CoordinatorState {
     if (!encoding.isLegacy()) {
       backfill.restartAllChecks();
       // Like the changes, because a `job pause` may be among the lost commands.
-      backfill
-          .listJobs()
-          .forEach(job -> backfill.configureJob(job.toBuilder().setPaused(true).build()));
+      for (RecordPass job : backfill.pauseRecoveredJobs()) {
+        auditLog.appendEntry(
+            timeMillis,
+            job.getFormat(),
+            "the recovery paused job=%s; unless it is finished, run `phasegate resume %s`"
+                .formatted(job.getName(), job.getFormat()));
+      }
     }
     recoveryId = recovery.getRecoveryId();
     behindStores = false;
@@ -285,7 +290,15 @@ public final class CoordinatorState {
   }
 
   private void applyBackfillCommand(BackfillCommand command, long timeMillis) {
-    backfill.apply(command);
+    if (command.hasRemovePass() && !encoding.isLegacy()) {
+      backfill.removeCheck(
+          command.getFormat(),
+          planner.listCheckedCapabilities().stream()
+              .filter(capability -> command.getFormat().startsWith(capability.getFormat() + "/"))
+              .toList());
+    } else {
+      backfill.apply(command);
+    }
     if (!command.getAuditDescription().isEmpty()) {
       auditLog.appendEntry(
           timeMillis, command.getOperator(), command.getFormat(), command.getAuditDescription());
@@ -301,6 +314,32 @@ public final class CoordinatorState {
                     job.getPaused() ? "paused" : "started",
                     job.getMaxRecordsPerSecond()))
         .setChanged(backfill.configureJob(job));
+  }
+
+  private AdminResult.Builder resumeFormat(ResumeChange command) {
+    String format = command.getFormat();
+    steps.checkFormat(format);
+    List<String> jobNames =
+        command.getOnlyHalt() ? List.of() : backfill.resumeRecoveredJobs(format);
+    if (jobNames.isEmpty()) {
+      boolean hasOnlyJobs =
+          !encoding.isLegacy()
+              && changes.listChanges(format).isEmpty()
+              && backfill.listJobs().stream().anyMatch(job -> job.getFormat().equals(format));
+      return hasOnlyJobs
+          ? AdminResults.createUnchanged(
+              "format=%s has no change, and no job that a recovery has paused".formatted(format))
+          : changeCommands.resumeChange(command);
+    }
+    AdminResult.Builder result =
+        changes.listChanges(format).isEmpty()
+            ? AdminResult.newBuilder()
+            : changeCommands.resumeChange(command);
+    return result
+        .setMessage(
+            (result.getChanged() ? "resumed the changes and jobs=" : "resumed jobs=") + jobNames)
+        .setChanged(true)
+        .addAffectedFormats(format);
   }
 
   private void evictMember(Eviction eviction, long timeMillis) {
@@ -344,7 +383,7 @@ public final class CoordinatorState {
           case CONTRACT -> changeCommands.contractChange(command.getContract());
           case ROLLBACK -> changeCommands.rollBackChange(command.getRollback(), timeMillis);
           case PAUSE -> changeCommands.pauseChange(command.getPause());
-          case RESUME -> changeCommands.resumeChange(command.getResume());
+          case RESUME -> resumeFormat(command.getResume());
           case THROTTLE -> changeCommands.throttleChange(command.getThrottle());
           case EVICT ->
               fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());

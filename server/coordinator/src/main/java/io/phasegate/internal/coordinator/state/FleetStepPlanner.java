@@ -10,6 +10,7 @@ import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.spi.StagingRules;
 import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.StagingTarget;
 import io.phasegate.protocol.VersionLayout;
 import java.util.Collection;
@@ -163,6 +164,24 @@ public final class FleetStepPlanner {
                     capability.getVersionsList().stream()
                         .anyMatch(layout -> layout.getVersion() == change.getTargetVersion()))
             .toList());
+  }
+
+  /** Returns the capabilities whose converters are checked, since they are ahead of the writers. */
+  public List<FormatCapability> listCheckedCapabilities() {
+    return members
+        .streamBuilds()
+        .flatMap(build -> build.getCapabilitiesList().stream())
+        .filter(
+            capability -> {
+              FormatState format =
+                  steps.getCommittedState().getFormatsMap().get(capability.getFormat());
+              VersionLayout newest = capability.getVersions(capability.getVersionsCount() - 1);
+              return format != null
+                  && newest.hasConverter()
+                  && newest.getVersion() > format.getWriteVersion()
+                  && !changes.isRollingBack(capability.getFormat());
+            })
+        .toList();
   }
 
   /** Checks again for {@code change}, because the old builds have written behind the scans. */

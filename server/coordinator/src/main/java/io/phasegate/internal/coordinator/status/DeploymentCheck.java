@@ -51,7 +51,7 @@ public final class DeploymentCheck {
               .getAdmission()
               .findRefusal(
                   build.toBuilder().clearCapabilities().addCapabilities(capability).build());
-      int failureCount = state.getBackfill().countCheckFailures(capability);
+      int failureCount = state.getBackfill().countFailuresOfChain(capability);
       if (failureCount > 0) {
         temporary = false;
         response.addBlockers(

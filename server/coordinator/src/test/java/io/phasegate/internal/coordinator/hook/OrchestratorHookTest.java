@@ -11,11 +11,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class OrchestratorHookTest {
   private static final String INSTANCE = "web 1;$(echo x)&host=other";
@@ -36,6 +39,24 @@ class OrchestratorHookTest {
             Runnable::run);
     assertThat(isTerminated(hook, INSTANCE)).isTrue();
     assertThat(isTerminated(hook, "web-2")).isFalse();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void commandAnswersAlthoughItsChildKeepsTheOutputOpen(@TempDir Path directory) {
+    OrchestratorHook hook =
+        new CommandHook(
+            List.of(
+                "sh",
+                "-c",
+                "while [ -d \"$0\" ]; do sleep 1; done 2>&1 & echo terminated",
+                directory.toString()),
+            Runnable::run);
+
+    // The JDK closes the pipe after the exit, unless the caller has begun to read it.
+    for (int callCount = 0; callCount < 100; callCount++) {
+      assertThat(isTerminated(hook, INSTANCE)).isTrue();
+    }
   }
 
   @Test

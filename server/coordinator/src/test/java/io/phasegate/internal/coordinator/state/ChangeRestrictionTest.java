@@ -115,6 +115,25 @@ class ChangeRestrictionTest extends StateFixture {
   }
 
   @Test
+  void resumeContinuesOnlyTheJobsThatARecoveryPaused() {
+    registerVersions(1);
+    RecordPass.Builder job = RecordPass.newBuilder().setKind(RecordPass.Kind.JOB).setFormat("cart");
+    List<RecordPass> jobs =
+        List.of(
+            job.clone().setName("paused").setPaused(true).build(),
+            job.clone().setName("running").setMaxRecordsPerSecond(5).build());
+    jobs.forEach(pass -> executeCommand(AdminCommand.newBuilder().setConfigureJob(pass)));
+    applyCommand(
+        LogCommand.newBuilder()
+            .setRecovery(CoordinatorRecovery.newBuilder().setFence(steps.getFence())));
+
+    assertThat(executeCommand(TestRequests.createResume("cart")).getChanged()).isTrue();
+
+    assertThat(state.getBackfill().listJobs()).isEqualTo(jobs);
+    assertThat(executeCommand(TestRequests.createResume("cart")).getChanged()).isFalse();
+  }
+
+  @Test
   void changeHasLongestRequestedWindow() {
     applyBuild("report", 3_000, 1, 2);
     applyBuild("web", DAY_MILLIS, 1, 2);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.format.Converter;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
@@ -220,6 +221,65 @@ class RecordPassTest extends AccountFixture {
                 .withRevision(1),
             Converter.of(account -> new AccountV1(account.balance(), "")));
     assertThat(isDeployable(corrected.addVersion(3, codec, row -> row, row -> row))).isTrue();
+  }
+
+  @Test
+  void releaseWithNextVersionKeepsChangeWithFailedCheckRevertible() {
+    Format<AccountV2> next =
+        STRICT_BUILD.addVersion(3, JsonCodec.of(AccountV2.class), row -> row, row -> row);
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    applyStrictBuild();
+    Application<AccountV2> worker = startApplication("worker", STRICT_BUILD);
+    old.stop();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(isDeployable(next)).isFalse();
+
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setApply(
+                ApplyBuild.newBuilder()
+                    .setBuild(describeBuild(next))
+                    .setRevertWindowMillis(10_000)));
+    cluster.startApplication("next", builder -> builder.buildName(next.toString()).format(next));
+    worker.stop();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(
+            cluster.getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getLiveVersionsList())
+        .containsExactly(1);
+
+    startApplication("next-worker", next);
+    simulation.runFor(Duration.ofSeconds(5));
+    repairBalance(7);
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @Test
+  void refusedWritesDoNotRepeatTheCheck() {
+    Format<AccountV2> widened =
+        OLD_BUILD.addVersion(
+            2,
+            JsonCodec.of(AccountV2.class),
+            row -> new AccountV2(row.balance(), ""),
+            account -> new AccountV1(Math.toIntExact(account.balance()), ""));
+    writeRows();
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setApply(
+                ApplyBuild.newBuilder()
+                    .setBuild(describeBuild(widened))
+                    .setRevertWindowMillis(10_000)));
+    Application<AccountV2> current = startApplication("current", widened);
+    old.stop();
+
+    WriteResult result;
+    int attemptCount = 0;
+    do {
+      simulation.runFor(Duration.ofSeconds(1));
+      result = current.put("large", new AccountV2(Long.MAX_VALUE, ""));
+    } while (result instanceof WriteResult.Refused && ++attemptCount < 120);
+
+    assertThat(attemptCount).isPositive();
+    assertThat(result).isInstanceOf(WriteResult.Acknowledged.class);
   }
 
   @Test
