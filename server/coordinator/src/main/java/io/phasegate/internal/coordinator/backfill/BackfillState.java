@@ -131,6 +131,12 @@ public final class BackfillState {
     return getStoredCheck(capability).getHasUncheckedFailure();
   }
 
+  /** Returns whether the check has finished, and no client's read has failed since its start. */
+  public boolean isCheckCurrent(FormatCapability capability) {
+    FormatBackfill check = getStoredCheck(capability);
+    return check.getScanFinished() && !check.getHasUncheckedFailure();
+  }
+
   /** Makes the check of {@code capability} visit every record again. */
   public void restartCheck(FormatCapability capability) {
     restartScan(formatCheckKey(capability));

@@ -150,20 +150,27 @@ public final class FleetStepPlanner {
     return streamCheckedCapabilities(change).mapToInt(backfill::countCheckFailures).max().orElse(0);
   }
 
-  /** Returns whether a failed conversion in a client keeps a change of {@code apply} revertible. */
+  /**
+   * Returns whether a failed conversion in a client keeps a change of {@code apply} revertible. One
+   * later scan suffices, because an expand needs builds with the same converters.
+   */
   public boolean hasUncheckedFailure(Change change) {
-    return streamCheckedCapabilities(change).anyMatch(backfill::hasUncheckedFailure);
+    return streamCheckedCapabilities(change).anyMatch(backfill::hasUncheckedFailure)
+        && listTargetCapabilities(change).stream().noneMatch(backfill::isCheckCurrent);
   }
 
   /** Returns whether a change of {@code apply} waits for the end of the check of its records. */
   public boolean isCheckRunning(Change change) {
-    return backfill.isCheckRunning(
-        streamCheckedCapabilities(change)
-            .filter(
-                capability ->
-                    capability.getVersionsList().stream()
-                        .anyMatch(layout -> layout.getVersion() == change.getTargetVersion()))
-            .toList());
+    return backfill.isCheckRunning(listTargetCapabilities(change));
+  }
+
+  private List<FormatCapability> listTargetCapabilities(Change change) {
+    return streamCheckedCapabilities(change)
+        .filter(
+            capability ->
+                capability.getVersionsList().stream()
+                    .anyMatch(layout -> layout.getVersion() == change.getTargetVersion()))
+        .toList();
   }
 
   /** Returns the capabilities whose converters are checked, since they are ahead of the writers. */

@@ -254,6 +254,23 @@ class RecordPassTest extends AccountFixture {
   }
 
   @Test
+  void failedReadNeedsNoWorkerWithTheChainOfAStoppedService() {
+    Format<AccountV2> next =
+        STRICT_BUILD.addVersion(3, JsonCodec.of(AccountV2.class), row -> row, row -> row);
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    applyStrictBuild();
+    Application<AccountV2> current = startApplication("current", next);
+    assertThatThrownBy(() -> current.get("broken")).hasMessageContaining("CONVERSION_FAILED");
+    old.stop();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.PENDING);
+
+    repairBalance(7);
+
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @Test
   void refusedWritesDoNotRepeatTheCheck() {
     Format<AccountV2> widened =
         OLD_BUILD.addVersion(
