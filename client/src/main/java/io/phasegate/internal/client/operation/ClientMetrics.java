@@ -86,7 +86,7 @@ public final class ClientMetrics implements ConversionMonitor {
   public synchronized void drainTo(Heartbeat.Builder heartbeat) {
     consumedQueues.stream().distinct().forEach(heartbeat::addConsumedQueues);
     latencies.drainTo(heartbeat);
-    for (String format : unreadableFormats) {
+    for (String format : List.copyOf(unreadableFormats)) {
       unreadableFormats.remove(format);
       heartbeat.addUnreadableFormats(format);
     }
