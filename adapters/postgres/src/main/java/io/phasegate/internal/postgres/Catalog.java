@@ -77,7 +77,11 @@ record Catalog(
         .map(
             definition ->
                 definition.createRecordTable(
-                    liveVersions, columnsByFormat.getOrDefault(format, TableColumns.NONE)));
+                    liveVersions, columnsByFormat.getOrDefault(format, TableColumns.NONE)))
+        .map(
+            table ->
+                table.withNotationScope(
+                    NotationScope.create(getFence().getFormatsOrThrow(format))));
   }
 
   static List<Integer> getLiveVersions(FleetState state, String format) {

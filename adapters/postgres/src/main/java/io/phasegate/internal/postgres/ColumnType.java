@@ -37,6 +37,10 @@ record ColumnType(String name, String scalarName, Kind kind) {
       Pattern.compile("smallint|integer|bigint|numeric(\\(.*)?|boolean");
   private static final Pattern QUOTED_LITERAL =
       Pattern.compile("\"(true|false|-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?)\"");
+  private static final Pattern VERBATIM_TYPE =
+      Pattern.compile("smallint|integer|bigint|text|character.*");
+  private static final Pattern SHORTEST_DECIMAL =
+      Pattern.compile("-?(?!0\\.000)\\d{1,6}\\.(0|\\d*[1-9])");
   private static final int DEFAULT_FRACTION_DIGIT_COUNT = 6;
   private static final int NANOSECOND_SCALE = 9;
 
@@ -126,6 +130,26 @@ record ColumnType(String name, String scalarName, Kind kind) {
   /** Returns whether two values can have one JSON form, like NULL and a JSON null. */
   boolean hasAmbiguousJsonForm() {
     return kind == Kind.JSON || kind == Kind.JSONB || name.endsWith("[]");
+  }
+
+  /** Returns false only if a read returns the JSON {@code number} with its written scale. */
+  boolean canRescaleNumber(String number) {
+    boolean hasExponent = number.indexOf('E') >= 0 || number.indexOf('e') >= 0;
+    return switch (kind) {
+      case JSONB -> hasExponent;
+      case REAL, DOUBLE -> !SHORTEST_DECIMAL.matcher(number).matches();
+      case OTHER ->
+          hasExponent
+              || !(VERBATIM_TYPE.matcher(scalarName).matches()
+                  || scalarName.equals("numeric")
+                  || (scalarName.startsWith("numeric(")
+                      && scalarName.endsWith("," + new BigDecimal(number).scale() + ")")));
+      default -> false;
+    };
+  }
+
+  boolean hasTimeOfDay() {
+    return kind == Kind.TIME || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
   }
 
   boolean needsDecoding() {

@@ -234,6 +234,13 @@ final class FieldColumns implements PayloadColumns {
         .build();
   }
 
+  @Override
+  public Map<String, ColumnType> getFieldTypes(int version) {
+    Map<String, ColumnType> fieldTypes = new HashMap<>();
+    getFields(version).forEach((field, mapped) -> fieldTypes.put(field, getType(mapped.column())));
+    return fieldTypes;
+  }
+
   private Sql formatIndex(String column) {
     return Sql.formatInteger(columnNames.indexOf(column));
   }

@@ -41,6 +41,7 @@ final class InputRows<T> {
           || envelope.getOmittedFieldsCount() > 0
           || envelope.getRetypedFieldsCount() > 0
           || envelope.hasDerivation()
+          || envelope.hasWrittenNotation()
           || envelope.getMinVersion() > 0) {
         residuals[index] = envelope.toBuilder().clearVersion().clearPayload().build().toByteArray();
         residualVersions[index] =

@@ -66,7 +66,13 @@ final class JsonText implements Closeable {
     }
   }
 
-  private JsonToken readToken() throws IOException {
+  /** Returns the characters of the current scalar. */
+  String getScalarText() throws IOException {
+    int start = getTokenStart();
+    return new String(characters, start, getTokenEnd() - start);
+  }
+
+  JsonToken readToken() throws IOException {
     JsonToken token = parser.nextToken();
     if (token == null) {
       throw new IOException("the text has no value");

@@ -4,6 +4,8 @@ import io.phasegate.protocol.Envelope;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** The columns in which a table holds its payloads. */
 interface PayloadColumns {
@@ -39,6 +41,16 @@ interface PayloadColumns {
    * @param olderForms the same value in older versions, newest first
    */
   Envelope encodeEnvelope(Envelope envelope, List<Envelope> olderForms) throws IOException;
+
+  /** Returns the type of the column that holds a whole payload, if that can normalize it. */
+  default Optional<ColumnType> findPayloadType() {
+    return Optional.empty();
+  }
+
+  /** Returns the column type of each top-level field of {@code version} that has its own column. */
+  default Map<String, ColumnType> getFieldTypes(int version) {
+    return Map.of();
+  }
 
   /** Restores the written envelope from one whose payload is {@link #getReadExpression}. */
   default Envelope decodeEnvelope(Envelope stored) throws IOException {

@@ -18,7 +18,12 @@ import java.util.stream.Stream;
  * @param discardStatement discards the records that a following WHERE clause selects
  */
 record RecordTable(
-    Sql name, KeyColumns keys, PayloadColumns payload, Sql filter, Sql discardStatement) {
+    Sql name,
+    KeyColumns keys,
+    PayloadColumns payload,
+    Sql filter,
+    Sql discardStatement,
+    NotationScope notationScope) {
   /** The size of the envelope in a row of a shared table or of {@link #selectRecords}. */
   static final Sql ENVELOPE_BYTES =
       Sql.of("octet_length(payload) + coalesce(octet_length(phasegate_residuals), 0)");
@@ -30,11 +35,20 @@ record RecordTable(
   }
 
   RecordTable(Sql name, KeyColumns keys, PayloadColumns payload, Sql filter) {
-    this(name, keys, payload, filter, Sql.of("DELETE FROM $1 t", name));
+    this(name, keys, payload, filter, Sql.of("DELETE FROM $1 t", name), NotationScope.NONE);
   }
 
   RecordTable withDiscardStatement(Sql statement) {
-    return new RecordTable(name, keys, payload, filter, statement);
+    return new RecordTable(name, keys, payload, filter, statement, notationScope);
+  }
+
+  RecordTable withNotationScope(NotationScope scope) {
+    return new RecordTable(name, keys, payload, filter, discardStatement, scope);
+  }
+
+  /** Returns this table for a put that was converted from {@code writerVersion}. */
+  RecordTable withWriterVersion(int writerVersion) {
+    return withNotationScope(notationScope.includeVersion(writerVersion));
   }
 
   Sql matchKey(String key) {
@@ -82,7 +96,8 @@ record RecordTable(
       return new StoredRecord(
           row.getString(1),
           row.getLong(2),
-          payload.decodeEnvelope(ResultColumns.readEnvelope(row, 3)),
+          NotationRestorer.restoreNotation(
+              payload.decodeEnvelope(ResultColumns.readEnvelope(row, 3)), payload, notationScope),
           HeapPosition.decodeTupleId(row.getBytes(6)));
     } catch (IOException e) {
       throw new PhasegateException(
@@ -96,13 +111,21 @@ record RecordTable(
   RecordTable prepareWrite(Pipeline pipeline, Stream<Envelope> envelopes) {
     List<Integer> versions = envelopes.map(Envelope::getVersion).distinct().toList();
     return new RecordTable(
-        name, keys, payload.prepareWrite(pipeline, versions), filter, discardStatement);
+        name,
+        keys,
+        payload.prepareWrite(pipeline, versions),
+        filter,
+        discardStatement,
+        notationScope);
   }
 
   /** Throws INVALID_ARGUMENT where {@link PayloadColumns#encodeEnvelope} fails. */
   Envelope encodeEnvelope(Envelope envelope, List<Envelope> olderForms) {
     try {
-      return payload.encodeEnvelope(envelope, olderForms);
+      Envelope encoded = payload.encodeEnvelope(envelope, olderForms);
+      return NotationRecorder.recordNotation(envelope, payload, notationScope)
+          .map(notation -> encoded.toBuilder().setWrittenNotation(notation).build())
+          .orElse(encoded);
     } catch (IOException e) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,

@@ -193,9 +193,11 @@ record RowWrites(FencedSession session) {
       @Nullable Boolean rowExists) {
     checkOlderForms(storedTable, write);
     RecordTable table =
-        storedTable.prepareWrite(
-            session.pipeline(),
-            Stream.concat(Stream.of(write.getPut()), write.getOlderFormsList().stream()));
+        storedTable
+            .withWriterVersion(write.getWriterVersion())
+            .prepareWrite(
+                session.pipeline(),
+                Stream.concat(Stream.of(write.getPut()), write.getOlderFormsList().stream()));
     InputRows<Row> input =
         new InputRows<>(
             List.of(Row.newBuilder().setKey(write.getKey()).build()),

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** One column that holds the payload of every version. */
 record SinglePayloadColumn(String name, PayloadType type) implements PayloadColumns {
@@ -40,6 +41,11 @@ record SinglePayloadColumn(String name, PayloadType type) implements PayloadColu
   @Override
   public Sql decodeInput(Sql relation) {
     return relation;
+  }
+
+  @Override
+  public Optional<ColumnType> findPayloadType() {
+    return type == PayloadType.JSONB ? Optional.of(ColumnType.JSONB) : Optional.empty();
   }
 
   @Override

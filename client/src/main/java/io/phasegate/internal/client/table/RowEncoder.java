@@ -55,6 +55,9 @@ record RowEncoder(
     if (mutation.getAction() instanceof RowAction.Delete) {
       write.setDelete(Empty.getDefaultInstance());
     } else if (mutation.getAction() instanceof RowAction.Write action) {
+      if (mutation.getFormat().getNewestVersion() > getState().getWriteVersion()) {
+        write.setWriterVersion(mutation.getFormat().getNewestVersion());
+      }
       if (action.readsValue()
           || conflictCount > 0
           || mutation.getFormat().isReadRequired(getState())) {
