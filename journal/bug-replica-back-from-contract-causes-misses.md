@@ -9,6 +9,8 @@ Found by an independent tester (a model), area "history": `replica-back-from-con
 **Fix.** It refuses to read or reserve a cache-only entry of a contracted version that the caller cannot decode, and fetches that entry's conversion. A caller's higher epoch suffices, so this also holds before the fence arrives.
 Each raise of the fence starts `ContractedEntrySweeper` if the counts show such entries, and it scans until none remains. An entry is evicted once a peer holds a later write, or all peers have answered without its conversion.
 
+Redis had the same mistake, and took no conversion at all. Its adapter refuses the same commands, and the calling process transfers the conversion. It has no sweep, so an entry that nobody reads stays unconverted on that server.
+
 **Cost.** If one peer is down and the other lacks the key, calls for that key fail until the first returns. They used to miss.
 
-**Test.** `MissedContractTest`.
+**Tests.** `MissedContractTest`, `RedisCacheTest.reportsNoMissForEntryOfMissedContractAndTakesItsConversion`.

@@ -22,12 +22,19 @@ final class EntryCommands {
       createRefusal(
           new PhasegateException(
               ErrorCode.UNAVAILABLE, "the cache server is copying the entries of its peers"));
+  private static final EntryReply NOT_CONVERTED =
+      createRefusal(
+          new PhasegateException(
+              ErrorCode.UNAVAILABLE,
+              "the cache server has missed a contract, and has not yet received the entry's conversion from a peer"));
 
   private final FencedReplica replica;
+  private final ContractedEntries contractedEntries;
   private final EntryBatch batch;
   private final EntryBatchResponse.Builder response = EntryBatchResponse.newBuilder();
 
-  EntryCommands(FencedReplica replica, EntryBatch batch) {
+  EntryCommands(FencedReplica replica, ContractedEntries contractedEntries, EntryBatch batch) {
+    this.contractedEntries = contractedEntries;
     this.replica = replica;
     this.batch = batch;
   }
@@ -155,7 +162,7 @@ final class EntryCommands {
     return parseKeyState(command, elements, EntryReply.newBuilder());
   }
 
-  private static EntryReply parseReservation(EntryCommand command, FunctionReply elements) {
+  private EntryReply parseReservation(EntryCommand command, FunctionReply elements) {
     return parseKeyState(
         command,
         elements,
@@ -165,14 +172,19 @@ final class EntryCommands {
                 WriteOrders.createOrder(0, elements.readIdentifier(), elements.readNumber())));
   }
 
-  private static EntryReply parseKeyState(
+  private EntryReply parseKeyState(
       EntryCommand command, FunctionReply elements, EntryReply.Builder reply) {
     reply.setOrder(elements.readOrder()).setDeleted(elements.readFlag());
-    if (elements.hasRemaining()
-        && command.getReadableVersionsList().contains((int) elements.readNumber())) {
+    if (!elements.hasRemaining()) {
+      return reply.build();
+    }
+    int version = (int) elements.readNumber();
+    long revision = elements.readIdentifier();
+    boolean tableBacked = elements.readFlag();
+    if (command.getReadableVersionsList().contains(version)) {
       reply
-          .setRevision(elements.readIdentifier())
-          .setTableBacked(elements.readFlag())
+          .setRevision(revision)
+          .setTableBacked(tableBacked)
           .setEnvelope(elements.readBytes())
           .setWriterVersion((int) elements.readNumber())
           .setExclusiveSequenceCount(elements.readNumber());
@@ -182,6 +194,11 @@ final class EntryCommands {
       if (elements.hasRemaining()) {
         reply.setMergedWrites(elements.readBytes()).setTtlMillis(elements.readNumber());
       }
+    } else if (!tableBacked
+        && contractedEntries.requestConversion(
+            command, new ContractedEntries.UnreadableEntry(version, revision, reply.getOrder()))) {
+      // As part of a majority, this server would turn an entry that a peer holds into a miss.
+      return NOT_CONVERTED;
     }
     return reply.build();
   }

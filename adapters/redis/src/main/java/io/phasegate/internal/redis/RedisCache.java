@@ -68,6 +68,7 @@ final class RedisCache implements CacheStore {
   private final List<FencedReplica> replicas;
   private final List<EntryCopier> copiers;
   private final List<EntryRepairer> repairers;
+  private final List<ContractedEntries> contractedEntries;
   private final List<EntrySweeper> sweepers;
   private final String serversDigest;
 
@@ -96,6 +97,10 @@ final class RedisCache implements CacheStore {
             .mapToObj(
                 shard ->
                     new EntryRepairer(environment, replicas.get(shard), listGroupMembers(shard)))
+            .toList();
+    this.contractedEntries =
+        IntStream.range(0, replicas.size())
+            .mapToObj(shard -> new ContractedEntries(replicas.get(shard), listGroupMembers(shard)))
             .toList();
     this.copiers =
         IntStream.range(0, replicas.size())
@@ -216,7 +221,9 @@ final class RedisCache implements CacheStore {
               ErrorCode.CLUSTER_MISMATCH,
               "the secret references in cache.options name other servers, or another order, than the coordinator's"));
     }
-    return new EntryCommands(replicas.get(batch.getShard()), batch).runCommands();
+    return new EntryCommands(
+            replicas.get(batch.getShard()), contractedEntries.get(batch.getShard()), batch)
+        .runCommands();
   }
 
   @Override

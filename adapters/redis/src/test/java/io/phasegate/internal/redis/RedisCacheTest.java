@@ -866,6 +866,49 @@ class RedisCacheTest extends CacheConformance {
     assertThat(awaitResult(sendRead(3, 1)).getRevision()).isZero();
   }
 
+  @Test
+  void reportsNoMissForEntryOfMissedContractAndTakesItsConversion() {
+    raiseAllFences(createState(2, 1, 1));
+    IntStream.range(0, 2).forEach(shard -> sendToShard(shard, createWrite(1)));
+    FleetState contracted = createState(3, 2, 2);
+    Envelope converted = createEnvelope(2, "1");
+    awaitResult(store.raiseFence(createFenceRequest(1, contracted)));
+    sendToShard(
+        1,
+        createCommand(EntryCommand.Kind.CONVERT)
+            .setHeader(StoreFixtures.createHeader(3))
+            .setRevision(1)
+            .setExpectedVersion(1)
+            .setEnvelope(converted));
+    assertFailure(sendRead(3, 2), ErrorCode.UNAVAILABLE);
+
+    raiseAllFences(contracted);
+
+    assertThat(readAfterRefusal(3, 2).getEnvelope()).isEqualTo(converted.toByteString());
+  }
+
+  @Test
+  void removesEntryOfMissedContractThatNoPeerHolds() {
+    raiseAllFences(createState(2, 1, 1));
+    sendToShard(0, createWrite(1));
+
+    raiseAllFences(createState(3, 2, 2));
+
+    assertThat(readAfterRefusal(3, 2).getRevision()).isZero();
+    assertThat(countRecords()).isEmpty();
+  }
+
+  private EntryReply readAfterRefusal(long epoch, int readableVersion) {
+    assertFailure(sendRead(epoch, readableVersion), ErrorCode.UNAVAILABLE);
+    for (int attemptCount = 0;
+        attemptCount < 600
+            && sendRead(epoch, readableVersion).handle((reply, error) -> error != null).join();
+        attemptCount++) {
+      advanceTime(Duration.ofMillis(100));
+    }
+    return awaitResult(sendRead(epoch, readableVersion));
+  }
+
   private void waitForRepair(FleetState state, long expectedRevision) {
     for (int attemptCount = 0;
         attemptCount < 600 && awaitResult(sendRead(2, 1)).getRevision() != expectedRevision;
