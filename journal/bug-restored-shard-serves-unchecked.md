@@ -9,7 +9,7 @@ K1; an independent tester (a model) wrote the case `restored-table-serves-during
 **Fix.** Each replica starts unconfirmed, and becomes confirmed by any Raft message of a confirmed peer. So only a restart of all replicas leaves a shard unconfirmed.
 It then serves nothing until the coordinator has compared its position. Copied directories begin a recovery without that; see [the full restore](bug-full-restore-starts-no-generation.md).
 
-The case waits for a readable table without restarting the coordinator, so it now ends with a set-up error. To pass it, the shard would have to serve without the coordinator.
+The case waits for a readable table without restarting the coordinator, so it now ends with a set-up error. The cause is that assumption of the case: the shard refuses with `all replicas of the shard have restarted`, and gives no wrong answer. To pass it, the shard would have to serve without the coordinator.
 It would need the latest fence, an unused generation, and new cache keys in every process. Only the coordinator's log has the first two: the cache forgets its fence in a restart, and two restored shards would choose alike.
 
 **Cost.** A shard whose replicas all restart is unavailable until the coordinator's next poll, and for the rest of a coordinator outage. That includes each restart of a shard with one replica.

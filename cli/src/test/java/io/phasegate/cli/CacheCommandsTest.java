@@ -7,11 +7,15 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.harness.servers.RedisServer;
+import io.phasegate.internal.node.ClusterNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands whose cluster file does not name the cache's present servers. */
 class CacheCommandsTest {
@@ -53,6 +57,50 @@ class CacheCommandsTest {
       assertThat(result.expectExitCode(ExitCode.REFUSED).errors())
           .contains("has address=" + address);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEntriesThroughRollingChangeOfAddressSpelling(boolean hasReplacedNode) throws Exception {
+    List<String> nodes = TestCluster.formatNodes("cache", 3);
+    String settings =
+        "coordinator: {nodes: %s}%ncache: {options: {maxMebibytes: 16}, nodes: %%s}"
+            .formatted(TestCluster.formatNodes("coordinator", 1));
+    try (TestCluster cluster = openCluster("first", settings.formatted(nodes)).startAllNodes();
+        Phasegate client = cluster.connectClient("web", NOTE)) {
+      if (hasReplacedNode) {
+        nodes.set(0, TestCluster.formatNodes("cache", 1).get(0));
+      }
+      try (TestCluster moved = openCluster("moved", settings.formatted(nodes));
+          TestCluster renamed =
+              openCluster(
+                  "renamed",
+                  settings.formatted(nodes.toString().replace("127.0.0.1", "localhost")))) {
+        client.getCache(NOTE).set("key", new Note("stored")).getOrThrow();
+        if (hasReplacedNode) {
+          moved.startNode("cache-1");
+          cluster.runSuccessfully(
+              "cache replace cache-1 "
+                  + ClusterNode.getNode(moved.config, "cache-1").config().address());
+          moved.waitUntilReady("cache-1");
+          moved.stopNode("cache-1");
+        }
+
+        for (String nodeId : List.of("cache-1", "cache-2", "cache-3")) {
+          cluster.stopNode(nodeId);
+          renamed.startNode(nodeId);
+          renamed.waitUntilReady(nodeId);
+        }
+
+        assertThat(client.getCache(NOTE).get("key").getOrThrow()).contains(new Note("stored"));
+      }
+    }
+  }
+
+  private TestCluster openCluster(String name, String settings) throws IOException {
+    return new TestCluster(
+        Files.writeString(
+            Files.createDirectory(directory.resolve(name)).resolve("cluster.yaml"), settings));
   }
 
   @Test

@@ -95,6 +95,10 @@ final class TestCluster implements AutoCloseable {
     nodes.put(nodeId, Node.start(config, ClusterNode.getNode(config, nodeId), environment));
   }
 
+  void waitUntilReady(String nodeId) throws InterruptedException {
+    nodes.get(nodeId).waitUntilReady(reason -> {});
+  }
+
   URI getHttpUri(String nodeId, String path) {
     String scheme = config.tlsDirectory() == null ? "http" : "https";
     return URI.create(

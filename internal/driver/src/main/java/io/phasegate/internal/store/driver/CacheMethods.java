@@ -105,7 +105,17 @@ public final class CacheMethods {
           Empty.parser(),
           StringValue.parser(),
           Priority.CONTROL,
-          Set.of(Role.COORDINATOR));
+          Set.of(Role.COORDINATOR, Role.NODE));
+
+  /** Returns whether the peer with the given node ID refuses the replica's connections. */
+  public static final RpcMethod<StringValue, BoolValue> PROBE_PEER =
+      new RpcMethod<>(
+          576,
+          "cache.probePeer",
+          StringValue.parser(),
+          BoolValue.parser(),
+          Priority.CONTROL,
+          Set.of(Role.NODE));
 
   /** Returns whether the replica has copied the cache-only entries of its peers. */
   public static final RpcMethod<Empty, BoolValue> IS_COPY_COMPLETE =

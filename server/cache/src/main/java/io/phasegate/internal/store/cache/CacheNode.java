@@ -49,7 +49,7 @@ public final class CacheNode implements NodeService {
     this.fence = new ReplicaFence(memory, context.node(), this::restartCopying);
     this.controlLoop = context.environment().createEventLoop("cache-control");
     this.peerChannels = new ChannelPool(context.transport());
-    this.admission = new ReplicaAdmission(context, fence, peers);
+    this.admission = new ReplicaAdmission(context, controlLoop, peerChannels, fence, peers);
     this.copier =
         new EntryCopier(
             context, controlLoop, peers, peerChannels, memory, fence, startNumbers, admission);
@@ -119,9 +119,14 @@ public final class CacheNode implements NodeService {
     node.registerStoreMethods(
         new BackfillOperations(memory, node.fence, node.startNumbers), scanner);
     node.registerRecoveryMethods(
-        new CopySource(memory, node.fence, node.startNumbers, peers, node.admission));
+        new CopySource(memory, node.fence, node.startNumbers, node.admission));
     node.registerMethod(
         CacheMethods.IS_COPY_COMPLETE, request -> BoolValue.of(memory.isCopyComplete()));
+    context
+        .handlers()
+        .register(
+            CacheMethods.PROBE_PEER,
+            (peer, nodeId) -> node.copier.probePeer(nodeId.getValue()).thenApply(BoolValue::of));
     RemovalReceiver removals = new RemovalReceiver(memory, node.fence, node.startNumbers);
     context
         .handlers()

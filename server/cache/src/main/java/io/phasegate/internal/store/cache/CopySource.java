@@ -1,19 +1,14 @@
 package io.phasegate.internal.store.cache;
 
-import io.phasegate.core.PhasegateException;
-import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.internal.store.cache.StoredEntry.Field;
 import io.phasegate.internal.store.cache.StoredEntry.Flag;
-import io.phasegate.internal.store.driver.CacheDriver;
-import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.CopiedEntries;
 import io.phasegate.protocol.CopiedEntry;
 import io.phasegate.protocol.CopiedKey;
 import io.phasegate.protocol.CopiedKeyPage;
 import io.phasegate.protocol.EntryCopyRequest;
-import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.WriteOrder;
 import java.util.List;
 
@@ -24,20 +19,17 @@ final class CopySource {
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
-  private final List<NodeConfig> peers;
   private final ReplicaAdmission admission;
 
   CopySource(
       ReplicaMemory memory,
       ReplicaFence fence,
       StartNumbers startNumbers,
-      List<NodeConfig> peers,
       ReplicaAdmission admission) {
     this.admission = admission;
     this.memory = memory;
     this.fence = fence;
     this.startNumbers = startNumbers;
-    this.peers = peers;
   }
 
   CopiedKeyPage listKeys(EntryCopyRequest request) {
@@ -113,24 +105,7 @@ final class CopySource {
    * running.
    */
   private void admitRequest(EntryCopyRequest request) {
-    CacheReplicaMap replicaMap = fence.getFence().getCacheReplicaMap();
-    if (peers.stream()
-        .noneMatch(
-            peer ->
-                peer.id().equals(request.getNodeId())
-                    && CacheDriver.getReplicaAddress(replicaMap, peer)
-                        .toString()
-                        .equals(request.getAddress()))) {
-      peers.stream()
-          .filter(peer -> peer.id().equals(request.getNodeId()))
-          .forEach(peer -> admission.recordReplacement(peer, request.getAddress()));
-      throw new PhasegateException(
-          ErrorCode.NOT_FOUND,
-          "the cache replica map has no nodeId="
-              + request.getNodeId()
-              + " with address="
-              + request.getAddress());
-    }
+    admission.checkMember(request);
     admission.checkNotRefused();
     startNumbers.raiseHighestNumber(request.getStartNumber());
   }

@@ -1,7 +1,9 @@
 package io.phasegate.internal.store.cache;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
@@ -371,8 +373,42 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
         peer, CacheMethods.LIST_KEYS, request.mergeFrom(createRequest().build()).build());
   }
 
+  /**
+   * A firewall refuses connections too, so each other peer that runs must get a refusal as well.
+   */
   @Override
   public CompletableFuture<Boolean> isRefusingConnections(NodeConfig peer) {
+    return probeAddress(peer)
+        .thenCompose(
+            isRefused ->
+                isRefused
+                    ? Futures.collectResults(
+                            peers.stream()
+                                .filter(other -> !other.equals(peer))
+                                .map(other -> confirmRefusal(other, peer))
+                                .toList())
+                        .thenApply(confirmations -> !confirmations.contains(false))
+                    : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> confirmRefusal(NodeConfig witness, NodeConfig peer) {
+    return channels
+        .getChannel(getAddress(witness))
+        .call(CacheMethods.PROBE_PEER, StringValue.of(peer.id()), CALL_TIMEOUT)
+        .thenApply(BoolValue::getValue)
+        .exceptionallyCompose(error -> probeAddress(witness));
+  }
+
+  /** Returns whether the peer {@code nodeId} refuses this replica's connections. Thread-safe. */
+  CompletableFuture<Boolean> probePeer(String nodeId) {
+    return peers.stream()
+        .filter(peer -> peer.id().equals(nodeId))
+        .findFirst()
+        .map(this::probeAddress)
+        .orElseGet(() -> CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> probeAddress(NodeConfig peer) {
     return context
         .transport()
         .probe(getAddress(peer), CALL_TIMEOUT)
@@ -395,6 +431,7 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
   }
 
   private Address getAddress(NodeConfig peer) {
-    return CacheDriver.getReplicaAddress(fence.getFence().getCacheReplicaMap(), peer);
+    return CacheDriver.getReplicaAddress(
+        fence.getHighestReceivedFence().getCacheReplicaMap(), peer);
   }
 }

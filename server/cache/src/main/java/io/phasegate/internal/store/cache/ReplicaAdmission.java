@@ -1,16 +1,24 @@
 package io.phasegate.internal.store.cache;
 
+import com.google.protobuf.StringValue;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
-import io.phasegate.internal.rpc.ProbeResult;
 import io.phasegate.internal.store.driver.CacheDriver;
+import io.phasegate.internal.store.driver.CacheMethods;
 import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EntryCopyRequest;
 import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * and only the peers can tell. Thread-safe.
  */
 final class ReplicaAdmission {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
   /** A waiting replacement asks ten times a second. */
   private static final long WAIT_EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
@@ -29,18 +37,32 @@ final class ReplicaAdmission {
   private record WaitingReplacement(
       String nodeId, String address, long generation, long endNanos) {}
 
+  /** A sender at {@code address} says that it is the node which the map has at another. */
+  private record Claim(String nodeId, Address memberAddress, String address, long startNumber) {}
+
   private final NodeContext context;
+  private final EventLoop eventLoop;
+  private final ChannelPool channels;
   private final ReplicaFence fence;
-  private final boolean hasPeers;
+  private final List<NodeConfig> peers;
+  private final Map<Claim, Boolean> verdictsByClaim = new ConcurrentHashMap<>();
+  private final Set<Claim> pendingClaims = ConcurrentHashMap.newKeySet();
   private final Set<String> refusingPeerIds = ConcurrentHashMap.newKeySet();
-  private final AtomicBoolean probing = new AtomicBoolean();
+  private final AtomicBoolean resolving = new AtomicBoolean();
   private volatile boolean accepted;
   private volatile @Nullable WaitingReplacement waiting;
 
-  ReplicaAdmission(NodeContext context, ReplicaFence fence, List<NodeConfig> peers) {
+  ReplicaAdmission(
+      NodeContext context,
+      EventLoop eventLoop,
+      ChannelPool channels,
+      ReplicaFence fence,
+      List<NodeConfig> peers) {
     this.context = context;
     this.fence = fence;
-    this.hasPeers = !peers.isEmpty();
+    this.eventLoop = eventLoop;
+    this.channels = channels;
+    this.peers = peers;
   }
 
   /** Records the outcome of a call that {@link CopySource} answers only for a member. */
@@ -48,6 +70,7 @@ final class ReplicaAdmission {
     if (error == null) {
       refusingPeerIds.remove(peer.id());
       accepted = true;
+      resolveOwnAddress();
     } else if (PhasegateException.from(error).getCode() == ErrorCode.NOT_FOUND) {
       refusingPeerIds.add(peer.id());
     }
@@ -56,7 +79,7 @@ final class ReplicaAdmission {
   /** Throws UNAVAILABLE unless this replica may be part of a majority. */
   void checkAdmitted() {
     checkNotRefused();
-    if (!accepted && hasPeers && !isNamedInMap()) {
+    if (!accepted && !peers.isEmpty() && !isNamedInMap()) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE, "no peer of the cache replica has accepted its address yet");
     }
@@ -72,28 +95,90 @@ final class ReplicaAdmission {
     }
   }
 
-  /** Records that a node has asked for the entries of {@code peer} from another address. */
-  void recordReplacement(NodeConfig peer, String address) {
-    if (!probing.compareAndSet(false, true)) {
+  /**
+   * Throws NOT_FOUND unless the sender of {@code request} is a peer in the replica map, or
+   * UNAVAILABLE until that is known. Its own cluster file may spell the address differently.
+   */
+  void checkMember(EntryCopyRequest request) {
+    CacheReplicaMap replicaMap = fence.getFence().getCacheReplicaMap();
+    NodeConfig peer =
+        peers.stream()
+            .filter(each -> each.id().equals(request.getNodeId()))
+            .findFirst()
+            .orElseThrow(() -> createRefusal(request));
+    Address memberAddress = CacheDriver.getReplicaAddress(replicaMap, peer);
+    if (memberAddress.toString().equals(request.getAddress())) {
       return;
     }
-    CacheReplicaMap replicaMap = getReplicaMap();
-    context
-        .transport()
-        .probe(CacheDriver.getReplicaAddress(replicaMap, peer), PROBE_TIMEOUT)
+    Claim claim =
+        new Claim(peer.id(), memberAddress, request.getAddress(), request.getStartNumber());
+    Boolean isMember = verdictsByClaim.get(claim);
+    if (isMember == null || !isMember) {
+      verifyClaim(claim, replicaMap.getGeneration());
+    }
+    if (isMember == null) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "the peer is comparing address=%s with address=%s"
+              .formatted(claim.address(), memberAddress));
+    } else if (!isMember) {
+      throw createRefusal(request);
+    }
+  }
+
+  private static PhasegateException createRefusal(EntryCopyRequest request) {
+    return new PhasegateException(
+        ErrorCode.NOT_FOUND,
+        "the cache replica map has no nodeId=%s with address=%s"
+            .formatted(request.getNodeId(), request.getAddress()));
+  }
+
+  private void verifyClaim(Claim claim, long generation) {
+    if (!pendingClaims.add(claim)) {
+      return;
+    }
+    readOwnAddress(claim.memberAddress())
         .whenComplete(
-            (result, error) -> {
-              if (result instanceof ProbeResult.Refused
-                  || result instanceof ProbeResult.Unreachable) {
+            (address, error) -> {
+              long endNanos = context.environment().getMonotonicNanos() + WAIT_EXPIRY_NANOS;
+              if (error != null) {
                 waiting =
-                    new WaitingReplacement(
-                        peer.id(),
-                        address,
-                        replicaMap.getGeneration(),
-                        context.environment().getMonotonicNanos() + WAIT_EXPIRY_NANOS);
+                    new WaitingReplacement(claim.nodeId(), claim.address(), generation, endNanos);
               }
-              probing.set(false);
+              // Only the latest start at each address can still ask.
+              verdictsByClaim
+                  .keySet()
+                  .removeIf(each -> each.address().equals(claim.address()) && !each.equals(claim));
+              verdictsByClaim.put(claim, claim.address().equals(address));
+              pendingClaims.remove(claim);
             });
+  }
+
+  /** Lets the fence know if the map's address for this node is another spelling of its own. */
+  private void resolveOwnAddress() {
+    Address address = CacheDriver.getReplicaAddress(getReplicaMap(), context.node());
+    if (fence.isInMap(getReplicaMap()) || !resolving.compareAndSet(false, true)) {
+      return;
+    }
+    readOwnAddress(address)
+        .whenComplete(
+            (answer, error) -> {
+              if (context.node().address().toString().equals(answer)) {
+                fence.addOwnAddress(address);
+              }
+              resolving.set(false);
+              if (error != null) {
+                eventLoop.schedule(CALL_TIMEOUT, this::resolveOwnAddress);
+              }
+            });
+  }
+
+  /** Returns the address that the node at {@code address} has in its own cluster file. */
+  private CompletableFuture<String> readOwnAddress(Address address) {
+    return channels
+        .getChannel(address)
+        .call(CacheMethods.GET_ADDRESS, Empty.getDefaultInstance(), CALL_TIMEOUT)
+        .thenApply(StringValue::getValue);
   }
 
   /**
@@ -111,9 +196,8 @@ final class ReplicaAdmission {
   }
 
   private boolean isNamedInMap() {
-    return getReplicaMap()
-        .getReplacedAddressesOrDefault(context.node().id(), "")
-        .equals(context.node().address().toString());
+    CacheReplicaMap replicaMap = getReplicaMap();
+    return replicaMap.containsReplacedAddresses(context.node().id()) && fence.isInMap(replicaMap);
   }
 
   private CacheReplicaMap getReplicaMap() {

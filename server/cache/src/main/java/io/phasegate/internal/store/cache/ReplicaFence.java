@@ -1,12 +1,15 @@
 package io.phasegate.internal.store.cache;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The fence of a replica, which is unknown from a start until it is recovered. Thread-safe. */
 final class ReplicaFence {
@@ -18,6 +21,7 @@ final class ReplicaFence {
   private volatile boolean recovered;
 
   private final NodeConfig node;
+  private final Set<Address> otherAddresses = ConcurrentHashMap.newKeySet();
   private final Runnable resetListener;
   private volatile Runnable raiseListener = () -> {};
 
@@ -80,21 +84,30 @@ final class ReplicaFence {
   /** Raises the fence. This does not end recovery, because the request may be old. */
   synchronized void raiseFence(FleetState state) {
     if (state.getEpoch() > fence.getEpoch()) {
-      CacheReplicaMap replicaMap = state.getCacheReplicaMap();
-      if (isInMap(replicaMap)) {
-        if (recovered && mayHaveLeftMap(replicaMap.getAddressGenerationsOrDefault(node.id(), 0))) {
-          // Outside the map it has received no write or invalidation.
-          memory.dropEntries();
-          resetListener.run();
-        }
-        memberGeneration = replicaMap.getGeneration();
-      }
+      recordMembership(state.getCacheReplicaMap());
       fence = state;
       // Taking each lock waits for the operations that passed the previous fence.
       memory.visitSegments(segment -> {});
       if (recovered) {
         raiseListener.run();
       }
+    }
+  }
+
+  /** Records that {@code address} of a replica map reaches this replica too. */
+  synchronized void addOwnAddress(Address address) {
+    otherAddresses.add(address);
+    recordMembership(fence.getCacheReplicaMap());
+  }
+
+  private void recordMembership(CacheReplicaMap replicaMap) {
+    if (isInMap(replicaMap)) {
+      if (recovered && mayHaveLeftMap(replicaMap.getAddressGenerationsOrDefault(node.id(), 0))) {
+        // Outside the map it has received no write or invalidation.
+        memory.dropEntries();
+        resetListener.run();
+      }
+      memberGeneration = replicaMap.getGeneration();
     }
   }
 
@@ -106,7 +119,8 @@ final class ReplicaFence {
   }
 
   boolean isInMap(CacheReplicaMap replicaMap) {
-    return CacheDriver.getReplicaAddress(replicaMap, node).equals(node.address());
+    Address address = CacheDriver.getReplicaAddress(replicaMap, node);
+    return address.equals(node.address()) || otherAddresses.contains(address);
   }
 
   /** Leaving the map and returning to it take one generation each. */

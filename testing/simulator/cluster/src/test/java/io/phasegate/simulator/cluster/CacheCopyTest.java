@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts and replacements of cache replicas after one of them has been silent. */
 class CacheCopyTest extends AccountFixture {
@@ -173,6 +174,33 @@ class CacheCopyTest extends AccountFixture {
 
     assertThatThrownBy(() -> runReplaceCommand("cache-2", "new-2"))
         .hasMessageContaining("nodeId=cache-1 is still copying");
+  }
+
+  @Test
+  void restartedReplicaWaitsForRunningPeerBehindRejectingFirewall() {
+    setEntries();
+    simulation.getNetwork().rejectTraffic("cache-2", "cache-1");
+
+    cluster.getNode("cache-2").restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNode("cache-2").isReady()).isFalse();
+    endFaults();
+    restartNode("cache-3");
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  @ExpectedToFail("A replica that every peer refuses cannot tell a firewall from stopped peers")
+  void restartedReplicaWaitsForRunningPeersThatAreAllBehindRejectingFirewall() {
+    setEntries();
+    List.of("cache-1", "cache-3")
+        .forEach(host -> simulation.getNetwork().rejectTraffic("cache-2", host));
+
+    cluster.getNode("cache-2").restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNode("cache-2").isReady()).isFalse();
   }
 
   @Test
