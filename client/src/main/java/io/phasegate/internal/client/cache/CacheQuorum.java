@@ -96,13 +96,15 @@ public final class CacheQuorum {
       EntryCommand.Builder command,
       RetryPolicy retryPolicy) {
     return getGroup(replicaMap, key)
-        .startCall(QuorumCall.of(command.setGeneration(replicaMap.getGeneration()).build()))
+        .startCall(QuorumCall.of(setReplicaMap(command, replicaMap).build()))
         .exceptionallyCompose(
             error -> {
               PhasegateException failure = PhasegateException.from(error);
               if (failure.getCode() == ErrorCode.STALE_REPLICA_MAP) {
                 CacheReplicaMap currentMap = failure.getFailure().getFence().getCacheReplicaMap();
-                if (!currentMap.getSealed()) {
+                if (!currentMap.getSealed()
+                    || (!currentMap.getReplacedNodeId().isEmpty()
+                        && isLaterMap(currentMap, replicaMap))) {
                   return invalidateKey(currentMap, key, command, retryPolicy);
                 }
                 failure =
@@ -112,6 +114,17 @@ public final class CacheQuorum {
               return retryPolicy.retryOrThrow(
                   failure, () -> invalidateKey(replicaMap, key, command, retryPolicy));
             });
+  }
+
+  private static boolean isLaterMap(CacheReplicaMap sealedMap, CacheReplicaMap other) {
+    return sealedMap.getGeneration() > other.getGeneration() || !other.getSealed();
+  }
+
+  private static EntryCommand.Builder setReplicaMap(
+      EntryCommand.Builder command, CacheReplicaMap replicaMap) {
+    return command
+        .setGeneration(replicaMap.getGeneration())
+        .setOmittedNodeId(replicaMap.getSealed() ? replicaMap.getReplacedNodeId() : "");
   }
 
   CompletableFuture<WriteResult> deleteEntry(
@@ -224,10 +237,9 @@ public final class CacheQuorum {
       EntryCommand.Kind kind, Attempt attempt, Format<?> format, String key) {
     Limits.checkKey(key);
     EntryCommand.Builder command =
-        EntryCommand.newBuilder()
+        setReplicaMap(EntryCommand.newBuilder(), attempt.state().getCacheReplicaMap())
             .setKind(kind)
             .setHeader(attempt.header())
-            .setGeneration(attempt.state().getCacheReplicaMap().getGeneration())
             .setFormat(format.getName())
             .setKey(ByteString.copyFromUtf8(key))
             .addReadableVersions(EntryBatches.TOMBSTONE_VERSION);

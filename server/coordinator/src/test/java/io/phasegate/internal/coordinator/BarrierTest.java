@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BarrierTest extends FleetFixture {
   enum Stage {
@@ -220,25 +219,6 @@ class BarrierTest extends FleetFixture {
     simulation.runUntil(
         () -> cache.getControlState(0).getFence().equals(application.state), SESSION_TIMEOUT);
     assertThat(application.state.getCacheReplicaMap().getSealed()).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail("Only the coordinator publishes the map that follows a seal")
-  void cacheDoesNotStaySealedDuringCoordinatorOutage() {
-    cache.unavailableShards.addAll(List.of(1, 2));
-    executeCommand(
-        AdminCommand.newBuilder()
-            .setReplaceCacheReplica(
-                ReplaceCacheReplica.newBuilder()
-                    .setNodeId(STORE_NODE.id())
-                    .setAddress("spare:7000")));
-    simulation.runFor(SESSION_TIMEOUT);
-
-    killCoordinators();
-    cache.unavailableShards.clear();
-    simulation.runFor(LONG_WAIT);
-
-    assertThat(cache.getControlState(0).getFence().getCacheReplicaMap().getSealed()).isFalse();
   }
 
   @Test

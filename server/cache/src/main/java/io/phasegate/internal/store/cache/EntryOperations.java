@@ -59,7 +59,7 @@ final class EntryOperations {
     EntryKey key = EntryKey.of(command.getFormat(), command.getKey());
     Segment segment = memory.getSegment(key);
     synchronized (segment) {
-      FleetState state = fence.getFence(command.getGeneration());
+      FleetState state = fence.getFence(command.getGeneration(), command.getOmittedNodeId());
       switch (command.getKind()) {
         case READ, RESERVE, DELETE -> FenceRules.checkEpoch(state, command.getHeader());
         case FILL, SET, CONVERT -> {

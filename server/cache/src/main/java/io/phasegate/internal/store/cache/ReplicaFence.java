@@ -61,17 +61,29 @@ final class ReplicaFence {
     return fence;
   }
 
-  /** Like {@link #getFence()}, and throws unless the caller's replica map is current. */
-  FleetState getFence(long generation) {
+  /**
+   * Like {@link #getFence()}, and throws unless the caller's replica map is current. A sealed map
+   * still serves a caller that omits the replaced node, whose majority is also one of the next map.
+   */
+  FleetState getFence(long generation, String omittedNodeId) {
     FleetState state = getFence();
     CacheReplicaMap replicaMap = state.getCacheReplicaMap();
-    if (generation < replicaMap.getGeneration() + (replicaMap.getSealed() ? 1 : 0)) {
+    boolean omitsReplacedNode =
+        !omittedNodeId.isEmpty() && omittedNodeId.equals(replicaMap.getReplacedNodeId());
+    boolean isSealed = replicaMap.getSealed() && !omitsReplacedNode;
+    if (generation < replicaMap.getGeneration() + (isSealed ? 1 : 0)) {
       throw new PhasegateException(
           Failure.newBuilder()
               .setCode(ErrorCode.STALE_REPLICA_MAP)
               .setFence(state)
               .setMessage("generation=" + generation + " of the cache replica map is sealed")
               .build());
+    }
+    // A peer that restarts before the next fence would not copy what the replacement has stored.
+    if (omittedNodeId.equals(node.id())
+        || (replicaMap.getSealed() && replicaMap.getReplacedNodeId().equals(node.id()))) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE, "the cache replica nodeId=" + node.id() + " is being replaced");
     }
     if (mayHaveLeftMap(generation)) {
       throw new PhasegateException(

@@ -95,7 +95,10 @@ final class ReplicaRecovery {
         .whenComplete(
             (start, error) -> {
               // A replaced node may still run, but has missed the steps since.
-              if (error == null && addresses.equals(listPeerAddresses())) {
+              // A sealed map can have a successor that only the replacement knows.
+              if (error == null
+                  && addresses.equals(listPeerAddresses())
+                  && !start.fence().getCacheReplicaMap().getSealed()) {
                 applyStart(start);
               } else {
                 eventLoop.schedule(RETRY_DELAY, this::recoverFromPeers);

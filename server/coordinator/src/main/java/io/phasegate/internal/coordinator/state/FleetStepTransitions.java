@@ -117,7 +117,10 @@ final class FleetStepTransitions {
   /** Commits the first step of a replacement. Its completion commits the second. */
   void sealReplicaMap(ReplaceCacheReplica replacement) {
     FleetState.Builder state = steps.getCommittedState().toBuilder();
-    state.getCacheReplicaMapBuilder().setSealed(true);
+    state
+        .getCacheReplicaMapBuilder()
+        .setSealed(true)
+        .setReplacedNodeId(encoding.isLegacy() ? "" : replacement.getNodeId());
     steps.commitState(
         state,
         List.of(
@@ -146,6 +149,7 @@ final class FleetStepTransitions {
     replicaMap
         .setGeneration(replicaMap.getGeneration() + 1)
         .setSealed(false)
+        .clearReplacedNodeId()
         .putReplacedAddresses(replacement.getNodeId(), replacement.getAddress());
     if (!encoding.isLegacy()) {
       replicaMap.putAddressGenerations(replacement.getNodeId(), replicaMap.getGeneration());
