@@ -41,13 +41,17 @@ with a copy of `CHECK (starts < ends)`, an `UPDATE` of both columns would fail. 
 An `UPDATE` under a snapshot from before its row's conversion fails with `40001`, and no fix exists. The backfill must write each row, and the server refuses to update a row that changed after the snapshot.
 A transaction can take its snapshot just before any batch commits, and the backfill cannot see its isolation level. Such transactions must be retried after any concurrent write.
 
+A function's `INSERT` is not in the client's statement, so a volatile default of another version's column cannot be told from a supplied value there, and accepting it could lose that value.
+DDL in a function of a `SELECT` is not in the statement either. Preparing for it would add a round trip to every transaction that runs a query.
+
 ## Cost
 
 Two queries before a `COPY` without a column list.
 
 ## Tests
 
-`ColumnCopyTest`, `ColumnTriggerTest`, `HiddenColumnTest`, `ColumnLimitsTest` (expected failures), `SqlTableChangeTest.runsDeferredTriggerAndCopyWithVersionOfBuild`
+`ColumnCopyTest`, `ColumnTriggerTest`, `HiddenColumnTest`, `ColumnLimitsTest` (expected failures), `SqlTableChangeTest.runsDeferredTriggerAndCopyWithVersionOfBuild`.
+`UniqueValueLockTest` and `SqlTableChangeTest` each have an expected failure.
 
 ## Second attempt
 

@@ -22,4 +22,4 @@ a tester (a model) measured 7.5 s instead of 0.1 s for 50,000 such rows on a bus
 
 **Second attempt.** Each row read the statement's text for its version, so a `DELETE` with 30,000 keys took 26 s (`delete-by-key-list-stalls`). A setting now keeps the comment for the statement, which also helps a long `INSERT`.
 
-**Tests.** `HiddenColumnTest`. `ColumnLimitsTest` has the first two remaining cases as expected failures.
+**Tests.** `HiddenColumnTest`. `ColumnLimitsTest` has the remaining cases as expected failures.

@@ -28,7 +28,7 @@ and X42) are refusals, unknown outcomes, intended behaviour or upgrade steps. It
 | X34 | A step ends a slow commit; a paused process keeps its row locks | No fix that keeps P4. The commit fails with no effect, and the locks are the application's |
 | X35 | A later partition can be truncated, or read with unfilled columns | The second is fixed. No fix for the first without a superuser's event trigger; such a table is not cached |
 | X36 | Unfilled columns are read after a restore | Fixed |
-| X37 | `DELETE` and `INSERT` lose hidden values; an inserted NULL or default of another version is replaced | The first is fixed within a transaction, and otherwise known. **Open:** the second |
+| X37 | `DELETE` and `INSERT` lose hidden values; an inserted NULL or default of another version is replaced | The first is fixed within a transaction, and otherwise known. **Open:** [the second](bug-inserted-value-replaced.md) |
 | X38 | A column change fails healthy SQL | Partly fixed; the rest is known |
 | X39 | A service that does not declare a table does not hold back its contract | Fixed for SQL that a process has run; see [the entry](bug-undeclared-service-loses-columns.md) |
 | X40 | Messages of 0.1.0 become dead letters | Fixed for a crash; known for a restore |

@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 
@@ -273,6 +274,20 @@ class SqlTableChangeTest {
             cluster.executeSql(
                 "SELECT concat(title, tag) FROM products WHERE price = 1 ORDER BY id"))
         .containsExactly("a", "bb", "cc");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the query does not show its DDL", withExceptions = SQLException.class)
+  void altersWrittenTableInFunctionOfQuery() throws Exception {
+    startCluster(1);
+    cluster.executeSql(
+        "CREATE FUNCTION add_note() RETURNS int LANGUAGE sql AS 'ALTER TABLE products ADD note text; SELECT 1'");
+    try (Phasegate client = cluster.connectSqlBuild(ORIGINAL);
+        Connection connection = client.getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      PostgresCluster.executeSql(connection, "UPDATE products SET price = 1 WHERE id = 1");
+      assertThat(PostgresCluster.executeSql(connection, "SELECT add_note()")).containsExactly("1");
+    }
   }
 
   private Phasegate.Builder createReportsBuilder(String buildName) {

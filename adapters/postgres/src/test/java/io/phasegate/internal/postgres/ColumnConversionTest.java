@@ -73,6 +73,18 @@ class ColumnConversionTest extends SqlTableFixture {
         .containsExactly("5000");
   }
 
+  /** A library that reads the columns from the catalog gives NULL to those without a value. */
+  @Test
+  void convertsInsertThatNamesEveryColumn() throws Exception {
+    executeSql("CREATE TABLE items (id int PRIMARY KEY, title text)");
+    applyChange(columns -> columns.addColumn("currency", "text", "'USD'"));
+    assertThat(
+            executeAs(
+                1,
+                "INSERT INTO items (id, title, currency) VALUES (2, 'b', NULL) RETURNING currency"))
+        .containsExactly("USD");
+  }
+
   @Test
   void keepsWritersOwnColumnWhenSharedInputChanges() throws Exception {
     executeSql(

@@ -50,6 +50,42 @@ class ColumnLimitsTest extends SqlTableFixture {
   }
 
   @Test
+  @ExpectedToFail(value = "the NULL may stand for no value", withExceptions = AssertionError.class)
+  void keepsNullThatInsertGivesToColumnOfOtherVersion() throws Exception {
+    applyChange(columns -> columns.addColumn("currency", "text", "'USD'"));
+    assertThat(
+            executeAs(
+                1,
+                "INSERT INTO items (id, title, currency) VALUES (2, 'b', NULL) RETURNING currency IS NULL"))
+        .containsExactly("t");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the row may be a new one", withExceptions = AssertionError.class)
+  void keepsHiddenValueOfRowWithoutPrimaryKey() throws Exception {
+    executeSql("ALTER TABLE items DROP CONSTRAINT items_pkey");
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "UPDATE items SET note = 'gift'");
+    executeSql(
+        "SET phasegate.versions = 'items=1'; DELETE FROM items; INSERT INTO items VALUES (1, 'a')");
+    assertThat(executeSql("SELECT note FROM items")).containsExactly("gift");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its value looks like a supplied one",
+      withExceptions = SQLException.class)
+  void insertsInFunctionWhileOtherVersionHasVolatileDefault() throws Exception {
+    applyChange(columns -> columns.addColumn("token", "float8", "NULL"));
+    executeSql(
+        """
+        ALTER TABLE items ALTER token SET DEFAULT random();
+        CREATE FUNCTION add_item() RETURNS int LANGUAGE sql AS 'INSERT INTO items (id) VALUES (2) RETURNING id'
+        """);
+    assertThat(executeAs(1, "SELECT add_item()")).containsExactly("2");
+  }
+
+  @Test
   @ExpectedToFail(value = "nothing records a query", withExceptions = SQLException.class)
   void keepsColumnThatClientWithoutLibraryReads() throws Exception {
     applyChange(columns -> columns.renameColumn("title", "name"));

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change that splits one column, retypes another and renames the field of a third. */
 class ColumnMappingTest extends TableFixture {
@@ -233,6 +234,27 @@ class ColumnMappingTest extends TableFixture {
                 .getMessage())
         .contains("a row of version=2");
     assertThat(executeSql("SELECT cents FROM carts")).containsExactly("150", "150");
+  }
+
+  /** Writes a row whose shared column has another value in the older version. */
+  private void writeDifferentLabels() throws SQLException {
+    migrateToSecondVersion();
+    Envelope cart =
+        createEnvelope(2, "{\"cents\":150,\"first\":\"A\",\"labels\":[\"NEW\"],\"last\":\"K\"}");
+    awaitResult(sendWrite(3, createPut("3", cart).addOlderForms(OLD_CART)));
+  }
+
+  @Test
+  void storesValueOfWriteVersionInSharedColumn() throws SQLException {
+    writeDifferentLabels();
+    assertThat(getRow(3, "3").getEnvelope().getPayload().toStringUtf8()).contains("[\"NEW\"]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a column holds one value", withExceptions = AssertionError.class)
+  void keepsValueOfOlderVersionInSharedColumn() throws SQLException {
+    writeDifferentLabels();
+    assertThat(executeSql("SELECT tags FROM carts WHERE id = 3")).containsExactly("{new}");
   }
 
   private void migrateToSecondVersion() throws SQLException {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Upserts of a value that exists, while its unique index has a copy. */
 class UniqueValueLockTest extends SqlTableFixture {
@@ -128,6 +130,46 @@ class UniqueValueLockTest extends SqlTableFixture {
       executor.shutdown();
     }
     assertThat(executeSql("SELECT id FROM items WHERE id > 1")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a value that exists is not locked",
+      withExceptions = ExecutionException.class)
+  void upsertsValueTwiceThatIsDeletedAfterTheirTriggers() throws Exception {
+    // The server evaluates the check before its search for a conflict, and the index after it.
+    executeSql(
+        """
+        CREATE TABLE items (id int, title text);
+        INSERT INTO items VALUES (1, 'a');
+        CREATE FUNCTION wait_for_lock(id int, lock_id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(lock_id) WHERE id > 1; RETURN id; END';
+        ALTER TABLE items ADD CHECK (wait_for_lock(id, 6) > 0);
+        CREATE INDEX ON items (wait_for_lock(id, 7));
+        CREATE UNIQUE INDEX ON items (title)
+        """);
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    ExecutorService executor = Executors.newFixedThreadPool(2);
+    try (Connection checkGate =
+            POSTGRES.database.beginTransaction(
+                "READ COMMITTED", "SELECT pg_advisory_xact_lock(6)");
+        Connection indexGate =
+            POSTGRES.database.beginTransaction(
+                "READ COMMITTED", "SELECT pg_advisory_xact_lock(7)")) {
+      String upsert = "INSERT INTO items (id, name) VALUES (2, 'a') ON CONFLICT (name) DO NOTHING";
+      Future<?> first = executor.submit(() -> executeAs(2, upsert));
+      Future<?> second = executor.submit(() -> executeAs(2, upsert));
+      waitForTwoBlockedSessions("objid = 6");
+      executeSql("DELETE FROM items");
+      TestDatabase.executeSql(checkGate, "COMMIT");
+      waitForTwoBlockedSessions("objid IS DISTINCT FROM 6");
+      TestDatabase.executeSql(indexGate, "COMMIT");
+      first.get();
+      second.get();
+    } finally {
+      executor.shutdown();
+    }
+    assertThat(executeSql("SELECT id FROM items")).containsExactly("2");
   }
 
   private static void waitForTwoBlockedSessions(String condition) throws Exception {
