@@ -14,10 +14,14 @@ kept the session's flag until the handler ended, so no other suspect ran beside 
 The attempt of a suspect, and every last attempt, is now stored by an extension just before the handler. A receive that overlaps the start of a pause returns its messages.
 Releasing the suspect during the wait was rejected: it would starve in a busy session.
 
-**Remains.** The case gives each start of the process a new poison message, which crashes it while the healthy suspect waits. That message stays pending with its last attempt, so the case now ends with 2, neither dead-lettered nor handled.
-The session cannot know which message ends it. Running the suspect beside the others is the first cause again, and running it first is impossible, because they start before it is received. Each poison message becomes a dead letter, so the wait ends when no new ones arrive
+**Third cause.** The case gives each start of the process a new poison message. Its handler started before the healthy suspect was received, and crashed the process while that one waited, every time.
+For 500 ms after its first consumer starts, a session now starts only a suspect (`StartDelay`). The messages that it has received meanwhile are returned, with no attempt used.
+
+**Remains.** A consumer that starts later than that can still find a poison handler running at every start. The session cannot know which message ends it, and running the suspect beside the others is the first cause again.
+No finite delay covers a consumer that the application may create at any time. Each poison message becomes a dead letter, so the wait ends when no new ones arrive
 (`QueueConsumerTest.suspectIsHandledWhileEachStartOfItsProcessGetsAnotherPoisonMessage`, expected to fail).
 
 **Cost.** A suspect pauses the session's other queues too, for up to two visibility timeouts. Each such attempt takes one more write, so with `maxAttempts` of 1 every message does.
+The first messages of a session wait for up to 500 ms.
 
-**Tests.** `SuspectIsolationTest`, `QueueConsumerTest.suspectUsesNoAttemptWhileMessageOfAnotherQueueTerminatesItsProcess`, `QueueConformance.countsDeferredAttemptOnlyFromItsStart`.
+**Tests.** `SuspectIsolationTest`, `QueueConsumerTest.suspectRunsBeforePoisonMessageOfConsumerThatStartsJustBeforeItsOwn`, `QueueConsumerTest.suspectUsesNoAttemptWhileMessageOfAnotherQueueTerminatesItsProcess`, `QueueConformance.countsDeferredAttemptOnlyFromItsStart`.

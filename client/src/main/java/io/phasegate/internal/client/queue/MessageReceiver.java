@@ -123,6 +123,9 @@ final class MessageReceiver<T> {
   }
 
   private CompletableFuture<Settlement> startDelivery(Delivery delivery) {
+    if (!delivery.isSuspect() && !isolation.getStartDelay().hasEnded()) {
+      return isolation.getStartDelay().waitForEnd().thenCompose(unused -> startDelivery(delivery));
+    }
     if (!delivery.isSuspect() && permits.isPaused()) {
       // Its receive began before the pause.
       return CompletableFuture.completedFuture(postponeMessage(delivery));

@@ -20,15 +20,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class SuspectIsolation {
   private final Environment environment;
+  private final StartDelay startDelay;
   private final List<Permits> consumers = new CopyOnWriteArrayList<>();
   private final AtomicReference<@Nullable Pause> currentPause = new AtomicReference<>();
 
   SuspectIsolation(Environment environment) {
     this.environment = environment;
+    this.startDelay = new StartDelay(environment);
+  }
+
+  /** A message that is no suspect must wait for its end, and then check for a pause. */
+  StartDelay getStartDelay() {
+    return startDelay;
   }
 
   void addConsumer(Permits permits) {
     consumers.add(permits);
+    startDelay.scheduleEnd();
     Pause pause = currentPause.get();
     if (pause != null) {
       pause.pauseConsumer(permits, /* heldCount= */ 0);
@@ -62,6 +70,8 @@ final class SuspectIsolation {
             consumers.stream()
                 .map(permits -> pause.pauseConsumer(permits, permits.equals(owner) ? 1 : 0))
                 .toArray(CompletableFuture<?>[]::new));
+    // The delayed messages find their consumers paused, and release their permits.
+    startDelay.endDelay();
     Cancellable drainTimeout =
         environment.schedule(
             maxPause,

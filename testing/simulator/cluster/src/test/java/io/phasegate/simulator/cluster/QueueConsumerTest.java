@@ -286,6 +286,28 @@ class QueueConsumerTest extends QueueFixture {
   }
 
   @Test
+  void suspectRunsBeforePoisonMessageOfConsumerThatStartsJustBeforeItsOwn() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      simulation.awaitResult(worker.receipts.enqueueAsync(PAYMENT)).getOrThrow();
+      Worker<Payment> started = new Worker<>(DUAL_BUILD);
+      started.receipts.consumeAsync(
+          OPTIONS.withMaxAttempts(1), message -> new CompletableFuture<>());
+      simulation.runFor(Duration.ofMillis(200));
+      // The first crash makes it a suspect.
+      CompletableFuture<Void> handlerEnd =
+          startCount == 0 ? new CompletableFuture<>() : CompletableFuture.allOf();
+      started.payments.consumeAsync(OPTIONS.withMaxAttempts(2), message -> handlerEnd);
+      simulation.runFor(Duration.ofSeconds(1));
+      started.process.kill();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(countPendingMessages("payments")).isZero();
+    assertThat(simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10))).isEmpty();
+  }
+
+  @Test
   void suspectUsesNoAttemptWhileMessageOfAnotherQueueTerminatesItsProcess() {
     worker.enqueuePayments(List.of(PAYMENT));
     ConsumerOptions options = OPTIONS.withMaxAttempts(2);
