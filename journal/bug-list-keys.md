@@ -24,6 +24,8 @@ which shows that it reads the field. Demanding that of both refused a lookup fro
 
 **No fix is possible** in the reader for a key that is changed while residuals of 0.2.0 exist. `releasedRecordDoesNotDetermineItsKey` builds two equal records:
 in one the note belongs to the element and the key has changed, in the other it belongs to a deleted element that this one mentions.
+The coordinator cannot refuse that build either: 0.2.0 registered no keys, so the first build after the upgrade looks the same with either key. Pinning that build's keys would
+refuse the revert to the right key, which is the only way to read those fields again.
 
 **Cost.** `addVersion` converts 72 more samples in a direction with a list of objects. A residual in such a list names the keys.
 

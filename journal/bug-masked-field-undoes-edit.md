@@ -14,15 +14,22 @@ Found by an independent tester (a model), area "clients": `masked-field-undoes-e
 - `WriteCheck` reads a write back if fields of the older version were restored in it, and drops those that change the value.
 
 **Failed attempt.** The search also explained residuals that contradict their payload with no edit, because that payload has restored fields of its own. A rollback then changed
-the old build's currency, in 12 of 2,500 random histories. Such a residual now inverts the checksum. A checksum of both converters undid the demotion again after any hotfix (`hotfix-restores-masked-flag`).
+the old build's currency, in 12 of 2,500 random histories. Such a residual now inverts the checksum, and [names those parts](bug-merge-size-limits.md). A checksum of both converters undid the demotion again after any hotfix (`hotfix-restores-masked-flag`).
 Trying each field of each element by itself made a put of 1,000 lines time out (`overriding-put-times-out`).
 
 **Rejected by reasoning.** Disabling the second rule for equal converters would lose a field whose source nobody edited, when another field stops masking it.
 
-**Still open.** The search changes one part of the record, so it misses an edit that only two changes explain, such as the removal of the primary element together with the reference to it.
-`MaskedFieldTest.keepsRemovalOfThePrimaryElementAndItsReference` is expected to fail. A residual of 0.2.0 is the same after a demotion and after a faulty `down` that omitted the flag,
-so a correction without a revision now loses that flag (`upgrade-drops-omitted-flag`); the demotion is plain use, and was preferred.
+**Two edits.** The search changed one part of the record. `CompoundEdits` adds two kinds of earlier record: one in which the field named an element that has since been removed,
+and one in which a sibling had the field's value, such as a billing address that became the shipping address. They ended 13 of the 15 failures in 10,000 random histories.
+Other pairs of edits stay open, and `keepsEditOfTwoFieldsThatMaskedAFlagTogether` is expected to fail. A search of all pairs takes quadratic time in a read, and its record
+can also follow an edit of one other field that masked the flag, where the flag must stay. Only checksums of all source fields could show which one was edited, and those would keep a guessable copy of erased numbers.
 
-**Limits.** After 16 searches in one merge, further elements share the last result. A write that overrides an old field, which more than 16 elements have in the residual, drops it in all of them.
+**No fix is possible** for a residual of 0.2.0 after `down` is corrected without a revision (`upgrade-drops-omitted-flag`). `releasedRecordDoesNotShowWhetherOldCodeDemoted` gets equal bytes
+from an omitted flag and from a demotion, with the same builds, so the coordinator's state is equal too. The demotion is plain use, and was preferred. A refusal of that build would also refuse every
+correction that the manual permits before the switch. The same holds for a put that 0.2.0 stored beside a contradicting payload: only the built-in table's `hidden_fields_digest` shows its writer,
+and PostgreSQL, conversions and cached copies drop that.
+
+**No bug.** New code does not see an edit of a field that `up` ignores in this record, since no converter gives a value that has it. The edit stays stored, also through new code's write,
+and takes effect once `up` reads it (`keepsEditOfAFieldThatTheConverterIgnoresInThisRecord`).
 
 **Cost.** A residual grows by 6 bytes, and computing it takes one or two more conversions. A write that merges an older residual takes four more. **Test.** `MaskedFieldTest`.

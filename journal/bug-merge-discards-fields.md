@@ -18,8 +18,6 @@ lose the written constant when the payload has a constant that the old version's
 elements, and so an edit between two status codes was undone (`old-edit-undone-by-status-code`). Now the samples must have the record's elements, down to
 the second level only, since they never have a deep tree (`old-edit-undone-beside-nested-list`).
 
-**Limit.** In a list of more than 64 conflicting elements, the retry on the whole record stops after 128 trials.
-
 **Cost.** A conflict runs `up` on up to 24 probe values for each kind of changed field. A residual with an enum grows by about 25 bytes.
 
 **Test.** `EditMergeTest`, `GeneratedChangeTest`.

@@ -264,12 +264,16 @@ record Conversion(
     ResidualKeys.describeKeys(source, fields).ifPresent(builder::setListKeys);
     if (backward.merge == null) {
       ResidualKeys.checkKeysSurvive(this, loss);
+      Optional<List<Integer>> contradictions =
+          Trial.runOrElse(
+              () -> Optional.of(MaskedFields.hashContradictions(this, loss)), Optional.empty());
       builder
           .addAllEnumSources(EnumSources.findSources(this, loss))
+          .addAllContradictionHashes(contradictions.orElse(List.of()))
           .setConverterChecksum(
-              Trial.runOrElse(() -> MaskedFields.isVisibleWithoutEdit(this, loss), true)
-                  ? ~forwardChecksum
-                  : forwardChecksum);
+              contradictions.filter(List::isEmpty).isPresent()
+                  ? forwardChecksum
+                  : ~forwardChecksum);
     }
     ResidualData data = builder.build();
     List<NullableSource> sources = NullableSources.findSources(this, loss, data);

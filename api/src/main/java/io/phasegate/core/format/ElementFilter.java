@@ -22,18 +22,23 @@ final class ElementFilter {
   private static final int MAX_UNFILTERED_ELEMENTS = 64;
 
   private final Conversion conversion;
+  private final ResidualMerge.Origin origin;
   private final Set<ResidualField> discarded = new HashSet<>();
 
   /** The residual fields under one element of an outermost collection. */
   private record Element(List<String> path, List<ResidualField> fields) {}
 
-  private ElementFilter(Conversion conversion) {
+  private ElementFilter(Conversion conversion, ResidualMerge.Origin origin) {
+    this.origin = origin;
     this.conversion = conversion;
   }
 
   /** Returns the fields that fail on a copy, and whole elements, which have no such test. */
   static Set<ResidualField> findDoubtfulFields(
-      Conversion conversion, Object converted, List<ResidualField> fields) {
+      Conversion conversion,
+      Object converted,
+      List<ResidualField> fields,
+      ResidualMerge.Origin origin) {
     Map<List<String>, Element> elements = new LinkedHashMap<>();
     for (ResidualField field : fields) {
       List<String> elementPath = getElementPath(conversion.target().shape(), field);
@@ -47,7 +52,7 @@ final class ElementFilter {
     if (elements.size() <= MAX_UNFILTERED_ELEMENTS) {
       return Set.of();
     }
-    ElementFilter filter = new ElementFilter(conversion.withoutReplays());
+    ElementFilter filter = new ElementFilter(conversion.withoutReplays(), origin);
     List<Element> patched = new ArrayList<>();
     for (Element element : elements.values()) {
       if (element.fields().get(0).getPathCount() == element.path().size()) {
@@ -70,9 +75,9 @@ final class ElementFilter {
         testElements(reduced, elements.subList(0, elements.size() / 2));
         testElements(reduced, elements.subList(elements.size() / 2, elements.size()));
       } else {
-        ResidualMerge merge =
-            new ResidualMerge(conversion, conversion.convertBackward(reduced), reduced);
-        discarded.addAll(merge.restoreSeparately(elements.get(0).fields()));
+        discarded.addAll(
+            ResidualMerge.listRejectedFields(
+                conversion, reduced, elements.get(0).fields(), origin));
       }
     } catch (IOException | RuntimeException reducedRecordRejected) {
       // The fields stay, and the caller tests them on the whole record.
@@ -105,7 +110,7 @@ final class ElementFilter {
   }
 
   /** Returns the path up to the first element key, or an empty list if there is none. */
-  private static List<String> getElementPath(Shape root, ResidualField field) {
+  static List<String> getElementPath(Shape root, ResidualField field) {
     Shape shape = root;
     int depth = 0;
     while (depth < field.getPathCount() && shape instanceof StructShape struct) {

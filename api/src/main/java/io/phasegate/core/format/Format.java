@@ -47,7 +47,11 @@ public final class Format<T> {
   private static final List<UnaryOperator<ResidualData.Builder>> REDUCTIONS =
       List.of(
           ResidualData.Builder::clearNullableSources,
-          data -> data.clearNullableSources().clearWrittenDefaults().clearConverterChecksum());
+          data ->
+              data.clearNullableSources()
+                  .clearWrittenDefaults()
+                  .clearConverterChecksum()
+                  .clearContradictionHashes());
 
   private final String name;
   private final List<Version> versions;

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * round-trip value after an edit to any other role, so its checksum cannot show the edit.
  */
 final class MaskedFields {
-  private static final int MAX_PROBED_PATH_COUNT = 8;
+  /** Bounds the probed paths times the restored fields, since a probe converts the whole record. */
+  private static final int PROBE_BUDGET = 1 << 12;
+
+  private static final int MIN_PROBED_PATH_COUNT = 8;
   private static final int MAX_PROBED_TEXT_COUNT = 64;
 
   private final Conversion conversion;
@@ -25,6 +28,7 @@ final class MaskedFields {
   private final ValueNode restoredForm;
   private final List<ResidualField> fields;
   private final List<ResidualField> patch;
+  private final int maxPathCount;
 
   /**
    * Takes the {@code fields} in question, all restored fields as {@code patch}, and the source form
@@ -41,13 +45,14 @@ final class MaskedFields {
     this.restoredForm = new ValueNode(conversion.source().shape(), restoredForm);
     this.fields = fields;
     this.patch = patch;
+    this.maxPathCount = Math.max(MIN_PROBED_PATH_COUNT, PROBE_BUDGET / patch.size());
   }
 
   /**
-   * Returns whether the fields of {@code loss} already contradict the unedited payload, because
-   * that has fields of its own residual. A contradiction is then no evidence of an edit.
+   * Hashes the parts of the unedited payload that the fields of {@code loss} already contradict,
+   * because it has fields of its own residual. Such a contradiction is no evidence of an edit.
    */
-  static boolean isVisibleWithoutEdit(Conversion conversion, Conversion.Loss loss)
+  static List<Integer> hashContradictions(Conversion conversion, Conversion.Loss loss)
       throws IOException {
     Conversion opposite = conversion.withoutReplays().reverse();
     Shape shape = conversion.target().shape();
@@ -59,19 +64,29 @@ final class MaskedFields {
       unlikePayload.add(field.getPathList());
       ancestors.addAll(ResidualMerge.listPrefixes(field.getPathList()));
     }
-    return !unlikePayload.isEmpty()
-        && FieldDiff.findDifferencesByIndex(
-                shape, restoredForm, opposite.computeSourceForm(loss.roundTripped()))
-            .stream()
-            .map(ResidualField::getPathList)
-            .anyMatch(
-                path -> ancestors.contains(path) || ResidualMerge.isCovered(path, unlikePayload));
+    if (unlikePayload.isEmpty()) {
+      return List.of();
+    }
+    ValueNode payload = new ValueNode(shape, loss.targetValue());
+    return FieldDiff.findDifferencesByIndex(
+            shape, restoredForm, opposite.computeSourceForm(loss.roundTripped()))
+        .stream()
+        .map(ResidualField::getPathList)
+        .filter(path -> ancestors.contains(path) || ResidualMerge.isCovered(path, unlikePayload))
+        .map(path -> hashPart(payload, path))
+        .toList();
+  }
+
+  static int hashPart(ValueNode root, List<String> path) {
+    ValueNode part = root.findNode(path);
+    long digest = part == null ? 0 : ValueDigests.computeDigest(part.getShape(), part.getValue());
+    return 31 * path.hashCode() + Long.hashCode(digest);
   }
 
   /** Returns whether the residual fits a third value of one of {@code changedPaths}. */
   boolean fitsEarlierValue(Set<List<String>> changedPaths) {
     return changedPaths.stream()
-        .limit(MAX_PROBED_PATH_COUNT)
+        .limit(maxPathCount)
         .anyMatch(
             path ->
                 Trial.runOrElse(() -> listProbes(path), List.<ResidualField>of()).stream()
@@ -84,7 +99,7 @@ final class MaskedFields {
    */
   boolean fitsAbsentAncestor(Set<List<String>> changedPaths) {
     return changedPaths.stream()
-        .limit(MAX_PROBED_PATH_COUNT)
+        .limit(maxPathCount)
         .flatMap(path -> ResidualMerge.listPrefixes(path).stream())
         .filter(path -> !path.isEmpty() && !stored.isCleared(path))
         .filter(
@@ -92,6 +107,58 @@ final class MaskedFields {
                 !(Objects.requireNonNull(stored.findNode(path)).getShape() instanceof Shape.Scalar))
         .distinct()
         .anyMatch(path -> Trial.runOrElse(() -> fitsCleared(path), false));
+  }
+
+  /**
+   * Returns whether the residual fits a record that differs in one of {@code changedPaths} and in a
+   * related part, as {@link CompoundEdits} builds it.
+   */
+  boolean fitsCompoundEdit(Set<List<String>> changedPaths) {
+    return changedPaths.stream()
+        .limit(maxPathCount)
+        .anyMatch(path -> fitsMovedValue(path) || fitsRemovedElement(path));
+  }
+
+  private boolean fitsMovedValue(List<String> path) {
+    return ResidualMerge.listPrefixes(path).stream()
+        .filter(prefix -> !prefix.isEmpty() && stored.findNode(prefix) != null)
+        .flatMap(prefix -> Trial.runOrElse(() -> listRecordsBeforeMove(prefix), List.of()).stream())
+        .anyMatch(earlier -> Trial.runOrElse(() -> fitsRecord(earlier, path), false));
+  }
+
+  private List<Object> listRecordsBeforeMove(List<String> path) throws IOException {
+    ResidualField.Builder change = ResidualField.newBuilder().addAllPath(path);
+    ValueNode restored = restoredForm.findNode(path);
+    if (restored != null) {
+      change.setValue(restored.getShape().codec().encode(restored.getValue()));
+    }
+    Object earlier =
+        FieldPatch.applyFields(stored.getShape(), stored.getValue(), List.of(change.build()));
+    // If the residual fits without the sibling's value, then any such value would seem to fit.
+    return mergeIfUnedited(earlier) != null
+        ? List.of()
+        : CompoundEdits.listRecordsBeforeMove(
+            new ValueNode(stored.getShape(), earlier),
+            path,
+            Objects.requireNonNull(stored.findNode(path)));
+  }
+
+  private boolean fitsRemovedElement(List<String> path) {
+    ValueNode reference = restoredForm.findNode(path);
+    String pattern = ValuePatterns.findPattern(stored, path);
+    if (reference == null || pattern == null) {
+      return false;
+    }
+    return conversion.samples().getValues(pattern).stream()
+        .flatMap(
+            key ->
+                Trial.runOrElse(
+                    () ->
+                        CompoundEdits.listRecordsBeforeRemoval(
+                            stored, path, reference.getValue(), key),
+                    List.of())
+                    .stream())
+        .anyMatch(earlier -> Trial.runOrElse(() -> fitsThirdValue(earlier, path), false));
   }
 
   private boolean fitsCleared(List<String> path) throws IOException {
@@ -138,11 +205,20 @@ final class MaskedFields {
   }
 
   private boolean fitsProbe(ResidualField probe) throws IOException {
-    List<String> path = probe.getPathList();
-    Object earlier = FieldPatch.applyFields(stored.getShape(), stored.getValue(), List.of(probe));
+    return fitsThirdValue(
+        FieldPatch.applyFields(stored.getShape(), stored.getValue(), List.of(probe)),
+        probe.getPathList());
+  }
+
+  private boolean fitsThirdValue(Object earlier, List<String> path) throws IOException {
+    return computeChecksum(earlier, path) != FieldDiff.computeChecksum(restoredForm.findNode(path))
+        && fitsRecord(earlier, path);
+  }
+
+  /** Returns whether the residual fits {@code earlier}, which must differ at {@code path}. */
+  private boolean fitsRecord(Object earlier, List<String> path) throws IOException {
     int checksum = computeChecksum(earlier, path);
-    if (checksum == FieldDiff.computeChecksum(stored.findNode(path))
-        || checksum == FieldDiff.computeChecksum(restoredForm.findNode(path))) {
+    if (checksum == FieldDiff.computeChecksum(stored.findNode(path))) {
       return false;
     }
     Object merged = mergeIfUnedited(earlier);

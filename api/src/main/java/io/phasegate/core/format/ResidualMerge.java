@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,13 +41,20 @@ final class ResidualMerge {
   /** Conflicts are common, so only the subsets of a small one are tried. */
   private static final int MAX_SEARCHED_CONFLICT_FIELDS = 4;
 
-  /** Bounds the trials for the fields that {@link ElementFilter} has not passed. */
-  private static final int MAX_RETRIAL_COUNT = 128;
+  /**
+   * Bounds the trials for the fields that {@link ElementFilter} has not passed, times the number of
+   * the residual's fields, since a trial converts the whole record.
+   */
+  private static final int RETRIAL_BUDGET = 1 << 16;
+
+  private static final int MIN_RETRIAL_COUNT = 128;
 
   private static final int MAX_PASS_COUNT = 3;
 
-  /** Bounds the searches of {@link MaskedFields}, each of which converts the record many times. */
-  private static final int MAX_SEARCH_COUNT = 16;
+  /** The same for the searches of {@link MaskedFields}, which convert the record many times. */
+  private static final int SEARCH_BUDGET = 1 << 14;
+
+  private static final int MIN_SEARCH_COUNT = 16;
 
   private final Conversion conversion;
   private final Shape sourceShape;
@@ -66,11 +74,10 @@ final class ResidualMerge {
 
   private Set<String> uneditedPatterns = Set.of();
 
-  /** That of the residual, or 0 if it is unknown. */
-  private int converterChecksum;
+  private Origin origin = new Origin(0, Set.of());
 
   private final Map<Set<String>, Boolean> unmaskedByPatterns = new HashMap<>();
-  private int remainingSearchCount = MAX_SEARCH_COUNT;
+  private int remainingSearchCount = MIN_SEARCH_COUNT;
   private int remainingTrialCount = Integer.MAX_VALUE;
 
   /** The size of {@link #restored} at the first of {@link #conflicts}. */
@@ -86,6 +93,13 @@ final class ResidualMerge {
     UNEDITED_SOURCE
   }
 
+  /**
+   * What a residual states about the conversion that stored it.
+   *
+   * @param converterChecksum 0 if it is unknown
+   */
+  record Origin(int converterChecksum, Set<Integer> contradictionHashes) {}
+
   /** Fields that were not restored, because restoring them changes {@code sourcePaths}. */
   private record Conflict(List<ResidualField> fields, Set<List<String>> sourcePaths) {}
 
@@ -100,11 +114,25 @@ final class ResidualMerge {
     this.derivedFields = new DerivedFields(conversion, mergedSourceForm);
   }
 
+  /**
+   * Returns the fields that a merge into {@code converted}, which is unedited, does not restore.
+   */
+  static List<ResidualField> listRejectedFields(
+      Conversion conversion, Object converted, List<ResidualField> fields, Origin origin)
+      throws IOException {
+    ResidualMerge merge =
+        new ResidualMerge(conversion, conversion.convertBackward(converted), converted);
+    merge.origin = origin;
+    return merge.restoreSeparately(fields);
+  }
+
   static Object mergeResidual(
       Conversion conversion, Object sourceValue, Object converted, ResidualData residual)
       throws IOException {
     ResidualMerge merge = new ResidualMerge(conversion, sourceValue, converted);
-    merge.converterChecksum = residual.getConverterChecksum();
+    merge.origin =
+        new Origin(
+            residual.getConverterChecksum(), Set.copyOf(residual.getContradictionHashesList()));
     List<ResidualField> fields = residual.getFieldsList();
     if (residual.getEnumSourcesCount() > 0) {
       EnumSources enums = new EnumSources(conversion, sourceValue, converted);
@@ -127,16 +155,26 @@ final class ResidualMerge {
     }
     List<ResidualField> remaining = listUnrestored(fields);
     Set<ResidualField> doubtful =
-        ElementFilter.findDoubtfulFields(conversion, converted, remaining);
-    restoreSeparately(remaining.stream().filter(field -> !doubtful.contains(field)).toList());
+        ElementFilter.findDoubtfulFields(conversion, converted, remaining, origin);
+    remainingSearchCount = Math.max(MIN_SEARCH_COUNT, SEARCH_BUDGET / fields.size());
+    List<ResidualField> passed =
+        remaining.stream().filter(field -> !doubtful.contains(field)).toList();
+    if (doubtful.isEmpty()
+        || passed.isEmpty()
+        || tryRestore(passed, Evidence.UNEDITED_SOURCE) != null) {
+      restoreSeparately(passed);
+    }
     if (!doubtful.isEmpty()) {
-      remainingTrialCount = MAX_RETRIAL_COUNT;
-      restoreSeparately(unedited.stream().filter(doubtful::contains).toList());
+      List<ResidualField> retried = remaining.stream().filter(doubtful::contains).toList();
+      restoreCompatibleElements(retried);
+      remainingTrialCount = Math.max(MIN_RETRIAL_COUNT, RETRIAL_BUDGET / fields.size());
+      // The result for a field that the filter has passed says nothing about these.
+      unmaskedByPatterns.clear();
+      remainingSearchCount = Math.max(MIN_SEARCH_COUNT, SEARCH_BUDGET / fields.size());
+      restoreSeparately(listUnrestored(retried).stream().filter(unedited::contains).toList());
       remainingTrialCount = Integer.MAX_VALUE;
       List<ResidualField> edited =
-          remaining.stream()
-              .filter(field -> doubtful.contains(field) && !unedited.contains(field))
-              .toList();
+          listUnrestored(retried).stream().filter(field -> !unedited.contains(field)).toList();
       if (!edited.isEmpty()) {
         tryRestoreInAnyOrder(edited, Evidence.UNCHANGED_SOURCE);
       }
@@ -145,6 +183,48 @@ final class ResidualMerge {
     restored = Map.of();
     restoreElements(fields);
     restorePartsOfObjects(fields);
+  }
+
+  /** Tries the fields of each element together, and then each field in all elements. */
+  private void restoreCompatibleElements(List<ResidualField> fields) throws IOException {
+    Collection<List<ResidualField>> elements =
+        groupFields(fields, field -> ElementFilter.getElementPath(targetShape, field));
+    restoreCompatibleGroups(List.copyOf(elements));
+    ValueNode root = new ValueNode(targetShape, converted);
+    Collection<List<ResidualField>> fieldsByPattern =
+        groupFields(
+            listUnrestored(fields),
+            field -> String.valueOf(ValuePatterns.findPattern(root, field.getPathList())));
+    if (elements.size() < fields.size()) {
+      for (List<ResidualField> samePattern : fieldsByPattern) {
+        restoreCompatibleGroups(samePattern.stream().map(List::of).toList());
+      }
+    }
+  }
+
+  private void restoreCompatibleGroups(List<List<ResidualField>> groups) throws IOException {
+    Set<List<ResidualField>> conflicting =
+        ConflictSearch.findSoleCauses(
+            groups,
+            subset ->
+                Trial.runOrElse(
+                    () -> findConflictingPaths(subset.stream().flatMap(List::stream).toList()),
+                    Set.of(List.of())));
+    List<ResidualField> others =
+        groups.stream()
+            .filter(group -> !conflicting.contains(group))
+            .flatMap(List::stream)
+            .toList();
+    if (!others.isEmpty()) {
+      tryRestoreInAnyOrder(others, Evidence.UNCHANGED_SOURCE);
+    }
+  }
+
+  private static Collection<List<ResidualField>> groupFields(
+      List<ResidualField> fields, Function<ResidualField, Object> classifier) {
+    return fields.stream()
+        .collect(Collectors.groupingBy(classifier, LinkedHashMap::new, Collectors.toList()))
+        .values();
   }
 
   /** Release 0.2.0 stored an object whole also if it was the original of a sibling's default. */
@@ -227,7 +307,7 @@ final class ResidualMerge {
   }
 
   /** Restores as many of {@code fields} as possible, and returns the others. */
-  List<ResidualField> restoreSeparately(List<ResidualField> fields) throws IOException {
+  private List<ResidualField> restoreSeparately(List<ResidualField> fields) throws IOException {
     List<ResidualField> remaining = fields;
     // A restored field can make another one invisible that conflicted before.
     for (int pass = 0; pass < MAX_PASS_COUNT && !remaining.isEmpty(); pass++) {
@@ -249,7 +329,10 @@ final class ResidualMerge {
     if (tryRestoreInAnyOrder(fields, Evidence.UNEDITED_SOURCE) == null || fields.size() == 1) {
       return;
     }
-    if (conflict.sourcePaths().isEmpty() || fields.size() <= MAX_SEARCHED_CONFLICT_FIELDS) {
+    if (fields.size()
+        <= (conflict.sourcePaths().isEmpty()
+            ? MAX_SEARCHED_FIELDS
+            : MAX_SEARCHED_CONFLICT_FIELDS)) {
       restoreValidSubset(fields);
       return;
     }
@@ -265,11 +348,7 @@ final class ResidualMerge {
    * fields, such as the parts of a split name.
    */
   private void restoreByParent(List<ResidualField> fields) throws IOException {
-    Map<List<String>, List<ResidualField>> fieldsByParent = new LinkedHashMap<>();
-    for (ResidualField field : fields) {
-      fieldsByParent.computeIfAbsent(getParentPath(field), unused -> new ArrayList<>()).add(field);
-    }
-    for (List<ResidualField> siblings : fieldsByParent.values()) {
+    for (List<ResidualField> siblings : groupFields(fields, ResidualMerge::getParentPath)) {
       if (siblings.size() > 1 && tryRestore(siblings, Evidence.UNCHANGED_SOURCE) != null) {
         restoreValidSubset(siblings);
       }
@@ -282,6 +361,7 @@ final class ResidualMerge {
    */
   private void restoreValidSubset(List<ResidualField> fields) throws IOException {
     if (fields.size() > MAX_SEARCHED_FIELDS) {
+      restoreAllButOne(fields);
       return;
     }
     List<ResidualField> remaining = new ArrayList<>(fields);
@@ -290,6 +370,20 @@ final class ResidualMerge {
           BitSet.valueOf(new long[] {mask}).stream().mapToObj(fields::get).toList();
       if (remaining.containsAll(subset) && tryRestore(subset, Evidence.UNCHANGED_SOURCE) == null) {
         remaining.removeAll(subset);
+      }
+    }
+  }
+
+  /** Stands in for the search of all subsets, among the fields of one object. */
+  private void restoreAllButOne(List<ResidualField> fields) throws IOException {
+    ValueNode parent = new ValueNode(targetShape, converted).findNode(getParentPath(fields.get(0)));
+    if (parent != null && parent.getShape() instanceof CollectionShape) {
+      return;
+    }
+    for (ResidualField omitted : fields) {
+      List<ResidualField> others = fields.stream().filter(field -> !field.equals(omitted)).toList();
+      if (tryRestore(others, Evidence.UNCHANGED_SOURCE) == null) {
+        return;
       }
     }
   }
@@ -398,8 +492,7 @@ final class ResidualMerge {
     if (remainingTrialCount-- <= 0) {
       return new Conflict(new ArrayList<>(fields), changedPaths);
     }
-    Map<List<String>, ResidualField> patch = new LinkedHashMap<>(restored);
-    fields.forEach(field -> patch.put(field.getPathList(), field));
+    Map<List<String>, ResidualField> patch = extendPatch(fields);
     try {
       Object candidate =
           FieldPatch.applyFields(targetShape, converted, List.copyOf(patch.values()));
@@ -428,6 +521,12 @@ final class ResidualMerge {
     return new Conflict(new ArrayList<>(fields), changedPaths);
   }
 
+  private Map<List<String>, ResidualField> extendPatch(List<ResidualField> fields) {
+    Map<List<String>, ResidualField> patch = new LinkedHashMap<>(restored);
+    fields.forEach(field -> patch.put(field.getPathList(), field));
+    return patch;
+  }
+
   /** Removes derived fields from {@code changedPaths}, since they link unrelated conflicts. */
   private boolean acceptsChanges(
       List<ResidualField> fields,
@@ -454,8 +553,15 @@ final class ResidualMerge {
     if (evidence != Evidence.UNEDITED_SOURCE || !isSourceUnedited(fields, candidate, sourceForm)) {
       return false;
     }
-    // The checksums cannot show an edit between values that the converter maps to one.
     ValueNode source = new ValueNode(sourceShape, sourceValue);
+    if (!origin.contradictionHashes().isEmpty()
+        && changedPaths.stream()
+            .allMatch(
+                path ->
+                    origin.contradictionHashes().contains(MaskedFields.hashPart(source, path)))) {
+      return true;
+    }
+    // The checksums cannot show an edit between values that the converter maps to one.
     return changedPaths.stream()
             .filter(isStored)
             .map(path -> ValuePatterns.findPattern(source, path))
@@ -485,11 +591,13 @@ final class ResidualMerge {
 
   /** A corrected converter explains the changes as well as an edit does. */
   private boolean fitsEarlierRecord(MaskedFields masked, Set<List<String>> changedPaths) {
-    if (converterChecksum == 0) {
+    if (origin.converterChecksum() == 0) {
       return conversion.backward().revision == 0 && masked.fitsEarlierValue(changedPaths);
     }
-    return converterChecksum == conversion.backwardChecksum()
-        && (masked.fitsEarlierValue(changedPaths) || masked.fitsAbsentAncestor(changedPaths));
+    return origin.converterChecksum() == conversion.backwardChecksum()
+        && (masked.fitsEarlierValue(changedPaths)
+            || masked.fitsAbsentAncestor(changedPaths)
+            || masked.fitsCompoundEdit(changedPaths));
   }
 
   private boolean isInvisibleToConverter(Object sourceForm) throws IOException {
@@ -505,6 +613,17 @@ final class ResidualMerge {
     Set<List<String>> ancestors = new HashSet<>();
     paths.forEach(path -> ancestors.addAll(listPrefixes(path)));
     return path -> ancestors.contains(path) || isCovered(path, paths);
+  }
+
+  /** Returns where {@code fields} would move the source form away from the stored record. */
+  private Set<List<String>> findConflictingPaths(List<ResidualField> fields) throws IOException {
+    Object sourceForm =
+        conversion.computeSourceForm(
+            FieldPatch.applyFields(
+                targetShape, converted, List.copyOf(extendPatch(fields).values())));
+    Set<List<String>> paths = findDifferingSourcePaths(sourceForm, mergedSourceForm);
+    paths.removeIf(findPathsUnlikeStored(sourceForm).negate());
+    return paths;
   }
 
   private Set<List<String>> findChangedSourcePaths(Object sourceForm) throws IOException {
@@ -569,7 +688,7 @@ final class ResidualMerge {
     return listPaths(FieldDiff.findDifferences(shape, first, second));
   }
 
-  private static Set<List<String>> listPaths(List<ResidualField> fields) {
+  static Set<List<String>> listPaths(List<ResidualField> fields) {
     Set<List<String>> paths = new HashSet<>();
     for (ResidualField field : fields) {
       paths.add(List.copyOf(field.getPathList()));

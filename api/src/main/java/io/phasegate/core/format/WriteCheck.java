@@ -16,7 +16,8 @@ import java.util.Set;
  * they would make the written value read as another one.
  */
 final class WriteCheck {
-  private static final int MAX_SPLIT_FIELD_COUNT = 16;
+  /** Above this, a {@link ConflictSearch} precedes the bisection. */
+  private static final int MAX_BISECTED_FIELD_COUNT = 16;
 
   private final Conversion down;
   private final Object written;
@@ -41,7 +42,7 @@ final class WriteCheck {
         && readsBackWith(Set.of());
   }
 
-  /** Each trial merges the whole record, so a field is tried in all elements together. */
+  /** Each trial merges the whole record, so a field is first tried in all elements together. */
   ResidualData removeOverriddenFields() throws IOException {
     ValueNode payload = new ValueNode(down.target().shape(), down.convertForward(written));
     Map<String, List<ResidualField>> fieldsByPattern = new LinkedHashMap<>();
@@ -58,23 +59,53 @@ final class WriteCheck {
   /** Takes groups of fields that are incompatible together. */
   private void addCompatibleGroups(Set<ResidualField> kept, List<List<ResidualField>> groups) {
     if (groups.size() == 1) {
-      List<ResidualField> fields = groups.get(0);
-      if (fields.size() > 1 && fields.size() <= MAX_SPLIT_FIELD_COUNT) {
-        addCompatibleGroups(kept, fields.stream().map(List::of).toList());
+      if (groups.get(0).size() > 1) {
+        addCompatibleElements(kept, groups.get(0));
       }
       return;
     }
     int middle = groups.size() / 2;
     for (List<List<ResidualField>> half :
         List.of(groups.subList(0, middle), groups.subList(middle, groups.size()))) {
-      Set<ResidualField> trial = new HashSet<>(kept);
-      half.forEach(trial::addAll);
-      if (readsBackWith(trial)) {
-        kept.addAll(trial);
-      } else {
-        addCompatibleGroups(kept, half);
-      }
+      addGroups(kept, half);
     }
+  }
+
+  private void addGroups(Set<ResidualField> kept, List<List<ResidualField>> groups) {
+    Set<ResidualField> trial = new HashSet<>(kept);
+    groups.forEach(trial::addAll);
+    if (readsBackWith(trial)) {
+      kept.addAll(trial);
+    } else {
+      addCompatibleGroups(kept, groups);
+    }
+  }
+
+  /** Takes one field of several elements, which are incompatible together. */
+  private void addCompatibleElements(Set<ResidualField> kept, List<ResidualField> fields) {
+    Set<ResidualField> overridden =
+        fields.size() <= MAX_BISECTED_FIELD_COUNT
+            ? Set.of()
+            : ConflictSearch.findCausesByKey(
+                fields,
+                WriteCheck::getElementKey,
+                subset -> {
+                  Set<ResidualField> trial = new HashSet<>(kept);
+                  trial.addAll(subset);
+                  return findMisreadPaths(trial);
+                });
+    List<List<ResidualField>> others =
+        fields.stream().filter(field -> !overridden.contains(field)).map(List::of).toList();
+    if (overridden.isEmpty()) {
+      addCompatibleGroups(kept, others);
+    } else if (!others.isEmpty()) {
+      addGroups(kept, others);
+    }
+  }
+
+  /** Returns the segment before the field's name, which the other version's path may have too. */
+  private static String getElementKey(ResidualField field) {
+    return field.getPath(Math.max(0, field.getPathCount() - 2));
   }
 
   /** Otherwise the merge of a read starts from the same values with and without those fields. */
@@ -89,17 +120,32 @@ final class WriteCheck {
   }
 
   private boolean readsBackWith(Set<ResidualField> fields) {
+    return Trial.runOrElse(() -> readsBack(createPayload(fields)), false);
+  }
+
+  /** A trial that fails has the empty path. */
+  private Set<List<String>> findMisreadPaths(Set<ResidualField> fields) {
     return Trial.runOrElse(
         () ->
-            readsBack(
-                down.target()
-                    .normalizeValue(down.convertAndMerge(written, createResidual(fields)))),
-        false);
+            ResidualMerge.listPaths(
+                FieldDiff.findDifferencesByIndex(
+                    down.source().shape(), written, readValue(createPayload(fields)))),
+        Set.of(List.of()));
+  }
+
+  private Object createPayload(Set<ResidualField> fields) throws IOException {
+    return down.target().normalizeValue(down.convertAndMerge(written, createResidual(fields)));
   }
 
   private boolean readsBack(Object payload) throws IOException {
-    Object read = down.reverse().convertAndMerge(payload, down.computeResidual(written, payload));
-    return isEqual(written, down.source().normalizeValue(read));
+    return isEqual(written, readValue(payload));
+  }
+
+  private Object readValue(Object payload) throws IOException {
+    // A field that contradicts the payload would read back, but old code could not edit it.
+    ResidualData residual =
+        down.computeResidual(written, payload).toBuilder().clearContradictionHashes().build();
+    return down.source().normalizeValue(down.reverse().convertAndMerge(payload, residual));
   }
 
   private boolean isEqual(Object first, Object second) throws IOException {

@@ -21,6 +21,18 @@ class MaskedFieldTest {
 
   record Account(String name, boolean admin, boolean editor) {}
 
+  record OldPrice(long dollars, Long saleDollars) {
+    Price toCents() {
+      return new Price(dollars * 100, saleDollars == null ? 0 : (dollars - saleDollars) * 100);
+    }
+  }
+
+  record Price(long cents, long discount) {
+    OldPrice toDollars() {
+      return new OldPrice(cents / 100, discount == 0 ? null : (cents - discount) / 100);
+    }
+  }
+
   record Phone(String number, boolean isPrimary) {}
 
   @Test
@@ -84,6 +96,17 @@ class MaskedFieldTest {
     assertThat(
             createUpgrade(Role.EDITOR).newBuild().decode(Upgrade.toReleasedForm(stored)).editor())
         .isTrue();
+  }
+
+  @Test
+  void releasedRecordDoesNotShowWhetherOldCodeDemoted() {
+    Upgrade<OldAccount, Account> faulty = createUpgrade(Role.USER);
+    OldAccount user = new OldAccount("Ann", Role.USER);
+
+    Envelope editor = faulty.writeThenEdit(new Account("Ann", false, true), user);
+    Envelope demoted = faulty.writeThenEdit(new Account("Ann", true, true), user);
+
+    assertThat(Upgrade.toReleasedForm(demoted)).isEqualTo(Upgrade.toReleasedForm(editor));
   }
 
   @Test
@@ -189,33 +212,81 @@ class MaskedFieldTest {
   }
 
   @Test
-  @ExpectedToFail("no change of one part explains the residual")
   void keepsRemovalOfThePrimaryElementAndItsReference() {
     assertThat(removePrimary(List.of("777"))).noneMatch(Phone::isPrimary);
   }
 
   @Test
   void readsWrittenDiscountThatTheOldVersionRoundsAway() {
-    record OldPrice(long dollars, Long saleDollars) {}
-    record Price(long cents, long discount) {}
     Upgrade<OldPrice, Price> upgrade =
-        Upgrade.of(
-            OldPrice.class,
-            Price.class,
-            old ->
-                new Price(
-                    old.dollars() * 100,
-                    old.saleDollars() == null ? 0 : (old.dollars() - old.saleDollars()) * 100),
-            price ->
-                new OldPrice(
-                    price.cents() / 100,
-                    price.discount() == 0 ? null : (price.cents() - price.discount()) / 100));
+        Upgrade.of(OldPrice.class, Price.class, OldPrice::toCents, Price::toDollars);
     Envelope previous = upgrade.writeThenEdit(new Price(19, 19), new OldPrice(599, null));
     Price written = new Price(1999, 19);
 
     assertThat(
             upgrade.newBuild().decode(upgrade.newBuild().encode(written, States.ONLY_V1, previous)))
         .isEqualTo(written);
+  }
+
+  @Test
+  void rollbackKeepsOldFieldThatContradictedThePayloadWithoutAnEdit() {
+    Upgrade<Price, OldPrice> upgrade =
+        Upgrade.of(Price.class, OldPrice.class, Price::toDollars, OldPrice::toCents);
+    Price written = new Price(19, 5);
+    Envelope stored = upgrade.oldBuild().encode(written, States.ONLY_V1, null);
+    stored = upgrade.newBuild().encode(new OldPrice(19, null), States.ONLY_V1, stored);
+    stored = upgrade.oldBuild().encode(written, States.ONLY_V1, stored);
+
+    Envelope migrated = upgrade.newBuild().convert(stored, States.SWITCHED);
+
+    assertThat(upgrade.oldBuild().decode(upgrade.newBuild().convert(migrated, States.EXPANDED)))
+        .isEqualTo(written);
+  }
+
+  @Test
+  void keepsEditOfAFieldThatTheConverterIgnoresInThisRecord() {
+    record OldOffer(boolean onSale, long dollars) {}
+    record Offer(boolean onSale, long cents) {}
+    Upgrade<OldOffer, Offer> upgrade =
+        Upgrade.of(
+            OldOffer.class,
+            Offer.class,
+            old -> new Offer(old.onSale(), old.onSale() ? old.dollars() * 100 : 0),
+            offer -> new OldOffer(offer.onSale(), offer.cents() / 100));
+    OldOffer edited = new OldOffer(false, 25);
+    Envelope stored = upgrade.writeThenEdit(new Offer(false, 1999), edited);
+
+    Envelope rewritten =
+        upgrade.newBuild().encode(upgrade.newBuild().decode(stored), States.ONLY_V1, stored);
+
+    assertThat(upgrade.oldBuild().decode(rewritten)).isEqualTo(edited);
+    assertThat(
+            upgrade
+                .newBuild()
+                .decode(
+                    upgrade.oldBuild().encode(new OldOffer(true, 25), States.ONLY_V1, rewritten)))
+        .isEqualTo(new Offer(true, 2500));
+  }
+
+  @Test
+  @ExpectedToFail("no probed record explains the residual")
+  void keepsEditOfTwoFieldsThatMaskedAFlagTogether() {
+    record OldUser(Role role, int level) {}
+    record User(boolean admin, boolean editor, int level) {}
+    Upgrade<OldUser, User> upgrade =
+        Upgrade.of(
+            OldUser.class,
+            User.class,
+            old -> new User(old.role() == Role.ADMIN, old.role() == Role.EDITOR, old.level()),
+            user ->
+                new OldUser(
+                    user.admin() && user.level() > 0
+                        ? Role.ADMIN
+                        : user.editor() ? Role.EDITOR : Role.USER,
+                    user.level()));
+
+    assertThat(upgrade.readAfterEdit(new User(true, true, 3), new OldUser(Role.USER, 0)).editor())
+        .isFalse();
   }
 
   /**

@@ -42,6 +42,35 @@ class SharedObjectTest {
   }
 
   @Test
+  void keepsShippingAddressThatOldCodeTookFromTheFormerBillingAddress() {
+    record OldOrder(OldAddress billing, OldAddress shipping) {}
+    Upgrade<OldOrder, Customer> upgrade =
+        Upgrade.of(
+            OldOrder.class,
+            Customer.class,
+            old -> {
+              Address billing = new Address(old.billing().street(), null);
+              return new Customer(
+                  billing,
+                  old.shipping() == null ? billing : new Address(old.shipping().street(), null));
+            },
+            customer ->
+                new OldOrder(
+                    new OldAddress(customer.billing().street()),
+                    customer.shipping() == null || customer.shipping().equals(customer.billing())
+                        ? null
+                        : new OldAddress(customer.shipping().street())));
+    OldOrder edited = new OldOrder(EDITED.billing(), new OldAddress(PLAIN.street()));
+    Envelope stored = upgrade.writeThenEdit(new Customer(PLAIN, null), edited);
+
+    Envelope migrated = upgrade.newBuild().convert(stored, States.SWITCHED);
+
+    assertThat(upgrade.newBuild().decode(stored).shipping()).isEqualTo(PLAIN);
+    assertThat(upgrade.oldBuild().decode(upgrade.newBuild().convert(migrated, States.EXPANDED)))
+        .isEqualTo(edited);
+  }
+
+  @Test
   void keepsTheCopyWhole() {
     assertThat(UPGRADE.readAfterEdit(new Customer(PLAIN, WITH_VAT_ID), EDITED))
         .isEqualTo(new Customer(new Address("Main St 2", null), WITH_VAT_ID));

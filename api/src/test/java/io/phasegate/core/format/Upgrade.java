@@ -49,6 +49,7 @@ record Upgrade<O, N>(Format<O> oldBuild, Format<N> newBuild) {
                 .clearEnumSources()
                 .clearWrittenDefaults()
                 .clearConverterChecksum()
+                .clearContradictionHashes()
                 .build()
                 .toByteString());
       } catch (IOException e) {
