@@ -48,6 +48,7 @@ final class Derivations {
 
   private static int computeDigest(Version version, Envelope record) throws IOException {
     return Long.hashCode(
-        ValueDigests.computeDigest(version.shape(), version.decodePayload(record.getPayload())));
+        ValueDigests.computeStoredDigest(
+            version.shape(), version.decodePayload(record.getPayload())));
   }
 }

@@ -28,6 +28,7 @@ final class FieldDiff {
   private final Set<Shape> alignedLists;
   private final boolean comparesByIndex;
   private final Predicate<List<String>> isConverted;
+  private boolean ignoresNotation;
 
   private FieldDiff(
       Set<Shape> alignedLists, boolean comparesByIndex, Predicate<List<String>> isConverted) {
@@ -70,6 +71,16 @@ final class FieldDiff {
     return isKnownEqual(shape, first, second)
         ? List.of()
         : new FieldDiff(Set.of(), true, path -> false).listDifferences(shape, first, second);
+  }
+
+  /** Returns the differences that are not only in a {@link StoredNotations notation}. */
+  static List<ResidualField> findEdits(
+      Shape shape, Object first, Object second, boolean comparesByIndex) throws IOException {
+    FieldDiff diff = new FieldDiff(Set.of(), comparesByIndex, path -> false);
+    diff.ignoresNotation = true;
+    return isKnownEqual(shape, first, second)
+        ? List.of()
+        : diff.listDifferences(shape, first, second);
   }
 
   private List<ResidualField> listDifferences(Shape shape, Object original, Object roundTripped)
@@ -131,6 +142,9 @@ final class FieldDiff {
       throws IOException {
     if (original == null) {
       compareEncodings(declaredShape, null, roundTripped);
+      return;
+    }
+    if (ignoresNotation && StoredNotations.isSameScalar(original, roundTripped)) {
       return;
     }
     Shape shape = declaredShape.resolveShape(original);

@@ -79,7 +79,8 @@ final class MaskedFields {
 
   static int hashPart(ValueNode root, List<String> path) {
     ValueNode part = root.findNode(path);
-    long digest = part == null ? 0 : ValueDigests.computeDigest(part.getShape(), part.getValue());
+    long digest =
+        part == null ? 0 : ValueDigests.computeStoredDigest(part.getShape(), part.getValue());
     return 31 * path.hashCode() + Long.hashCode(digest);
   }
 

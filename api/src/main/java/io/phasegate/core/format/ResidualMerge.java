@@ -601,7 +601,7 @@ final class ResidualMerge {
   }
 
   private boolean isInvisibleToConverter(Object sourceForm) throws IOException {
-    return FieldDiff.findDifferences(
+    return findDifferingPaths(
             targetShape,
             conversion.convertForward(mergedSourceForm),
             conversion.convertForward(sourceForm))
@@ -659,7 +659,7 @@ final class ResidualMerge {
 
   private Set<List<String>> findDifferingSourcePaths(Object first, Object second)
       throws IOException {
-    return listPaths(FieldDiff.findDifferencesByIndex(sourceShape, first, second));
+    return listPaths(FieldDiff.findEdits(sourceShape, first, second, /* comparesByIndex= */ true));
   }
 
   /**
@@ -685,7 +685,7 @@ final class ResidualMerge {
 
   private static Set<List<String>> findDifferingPaths(Shape shape, Object first, Object second)
       throws IOException {
-    return listPaths(FieldDiff.findDifferences(shape, first, second));
+    return listPaths(FieldDiff.findEdits(shape, first, second, /* comparesByIndex= */ false));
   }
 
   static Set<List<String>> listPaths(List<ResidualField> fields) {

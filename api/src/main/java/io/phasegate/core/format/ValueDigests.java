@@ -113,6 +113,15 @@ final class ValueDigests {
   }
 
   static long computeDigest(Shape shape, @Nullable Object value) {
+    return computeDigest(shape, value, /* ignoresNotation= */ false);
+  }
+
+  /** Returns a digest that also holds for the value that a store returns. */
+  static long computeStoredDigest(Shape shape, @Nullable Object value) {
+    return computeDigest(shape, value, /* ignoresNotation= */ true);
+  }
+
+  private static long computeDigest(Shape shape, @Nullable Object value, boolean ignoresNotation) {
     if (value == null) {
       return 0;
     }
@@ -128,16 +137,19 @@ final class ValueDigests {
         Object fieldValue = field.getter().apply(value);
         if (fieldValue != null) {
           digest +=
-              combineDigests(field.name().hashCode(), computeDigest(field.shape(), fieldValue));
+              combineDigests(
+                  field.name().hashCode(),
+                  computeDigest(field.shape(), fieldValue, ignoresNotation));
         }
       }
       return digest;
     }
     if (shape instanceof CollectionShape collection) {
-      return hashElements(value, element -> computeDigest(collection.element(), element));
+      return hashElements(
+          value, element -> computeDigest(collection.element(), element, ignoresNotation));
     }
     return value instanceof String || IMMUTABLE_TYPES.contains(value.getClass())
-        ? hashScalar(value)
+        ? hashScalar(ignoresNotation ? StoredNotations.normalizeScalar(value) : value)
         : hashEncoding(shape.codec(), value);
   }
 

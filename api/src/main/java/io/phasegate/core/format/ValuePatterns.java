@@ -53,15 +53,24 @@ final class ValuePatterns {
         || pattern.startsWith(outer + StructuredCodec.ELEMENT_SUFFIX);
   }
 
-  /** Returns the path of the field {@code pattern} in each object of {@code root} that has one. */
-  static List<List<String>> listPaths(ValueNode root, String pattern) {
+  /**
+   * Returns the path of the field {@code pattern} in each object of {@code root} that has one.
+   *
+   * @param usesIndexes whether to include the elements of a list without a key
+   */
+  static List<List<String>> listPaths(ValueNode root, String pattern, boolean usesIndexes) {
     List<List<String>> paths = new ArrayList<>();
-    collectPaths(root, List.of(), "", pattern, paths);
+    collectPaths(root, List.of(), "", pattern, usesIndexes, paths);
     return paths;
   }
 
   private static void collectPaths(
-      ValueNode node, List<String> path, String prefix, String pattern, List<List<String>> paths) {
+      ValueNode node,
+      List<String> path,
+      String prefix,
+      String pattern,
+      boolean usesIndexes,
+      List<List<String>> paths) {
     Map<String, String> patternsBySegment = new LinkedHashMap<>();
     if (node.getShape() instanceof StructShape struct) {
       for (StructShape.Field field : struct.getComparedFields()) {
@@ -71,6 +80,10 @@ final class ValuePatterns {
       for (String segment : collection.toEntries(node.getValue()).keySet()) {
         patternsBySegment.put(segment, prefix + StructuredCodec.ELEMENT_SUFFIX);
       }
+    } else if (usesIndexes
+        && node.getShape() instanceof CollectionShape.ListShape
+        && !(node.getValue() instanceof Set)) {
+      patternsBySegment.put(CollectionShape.ListShape.INDEX_KEY_SEGMENT, prefix);
     }
     patternsBySegment.forEach(
         (segment, childPattern) -> {
@@ -82,7 +95,7 @@ final class ValuePatterns {
           if (childPattern.equals(pattern)) {
             paths.add(childPath);
           } else if (child != null) {
-            collectPaths(child, childPath, childPattern, pattern, paths);
+            collectPaths(child, childPath, childPattern, pattern, usesIndexes, paths);
           }
         });
   }

@@ -49,7 +49,7 @@ final class WrittenDefaults {
             .forEach(earlier -> earlierHashes.addAll(earlier.getPathHashesList()));
       }
       List<Integer> pathHashes =
-          ValuePatterns.listPaths(root, pattern).stream()
+          ValuePatterns.listPaths(root, pattern, down.backward().merge != null).stream()
               .filter(
                   path ->
                       !lostPaths.contains(path) && hasValue(root.findNode(path), entry.getValue()))
@@ -104,7 +104,8 @@ final class WrittenDefaults {
       boolean isEdited = written.getPayloadDigest() != computeDigest(up.source(), payload);
       Optional<ByteString> currentDefault =
           up.reverseSamples().getDefaults().getOrDefault(written.getPattern(), value);
-      for (List<String> path : ValuePatterns.listPaths(root, written.getPattern())) {
+      for (List<String> path :
+          ValuePatterns.listPaths(root, written.getPattern(), up.forward().merge != null)) {
         // After an edit, a value that is not the converter's default may follow from that edit.
         if (pathHashes.contains(path.hashCode())
             && (!isEdited || hasValue(root.findNode(path), currentDefault))
@@ -122,7 +123,7 @@ final class WrittenDefaults {
   }
 
   private static int computeDigest(Version version, Object payload) {
-    return Long.hashCode(ValueDigests.computeDigest(version.shape(), payload));
+    return Long.hashCode(ValueDigests.computeStoredDigest(version.shape(), payload));
   }
 
   private static boolean hasValue(@Nullable ValueNode node, Optional<ByteString> expected) {

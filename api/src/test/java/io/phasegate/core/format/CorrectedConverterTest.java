@@ -162,6 +162,47 @@ class CorrectedConverterTest {
   }
 
   @Test
+  void keepsWrittenDefaultInAListThatHasOnlyAMergeFunction() {
+    record OldBasket(String owner, List<String> skus) {}
+    record Entry(String sku, String currency) {}
+    record Basket(String owner, List<Entry> entries) {}
+    Format<OldBasket> oldBuild = Format.define("basket", 1, JsonCodec.of(OldBasket.class));
+    Function<String, Format<Basket>> createBuild =
+        currency ->
+            oldBuild.addVersion(
+                2,
+                JsonCodec.of(Basket.class),
+                Converter.<OldBasket, Basket>of(
+                        old ->
+                            new Basket(
+                                old.owner(),
+                                Upgrade.mapElements(old.skus(), sku -> new Entry(sku, currency))))
+                    .withMerge(
+                        (converted, previous) ->
+                            new Basket(
+                                converted.owner(),
+                                Upgrade.mapElements(
+                                    converted.entries(),
+                                    entry ->
+                                        previous.entries().stream()
+                                            .filter(earlier -> earlier.sku().equals(entry.sku()))
+                                            .findFirst()
+                                            .orElse(entry)))),
+                Converter.of(
+                    basket ->
+                        new OldBasket(
+                            basket.owner(), Upgrade.mapElements(basket.entries(), Entry::sku))));
+    Basket written = new Basket("Ann", List.of(new Entry("lamp", "USD")));
+    Envelope stored = createBuild.apply("USD").encode(written, States.ONLY_V1, null);
+    Envelope edited =
+        oldBuild.encode(new OldBasket("Bo", List.of("lamp", "desk")), States.ONLY_V1, stored);
+
+    assertThat(createBuild.apply("EUR").decode(stored)).isEqualTo(written);
+    assertThat(createBuild.apply("EUR").decode(edited).entries())
+        .containsExactly(new Entry("lamp", "USD"), new Entry("desk", "EUR"));
+  }
+
+  @Test
   @ExpectedToFail("a written value that equals the derived one follows its source")
   void keepsWrittenValueWhenItsSourceIsEdited() {
     assertThat(
