@@ -7,5 +7,5 @@
 - **Fix.** A put stores its digest, followed by its revision, at the end of `phasegate_residuals`. A later put may replace a row
   that has the digest it read. Any other write voids it. A table with an application's trigger, which could change those fields,
   keeps the revision check.
-- **Cost.** A few bytes in each such row. Updates of one row, and merging puts of two different builds, still conflict and repeat.
+- **Cost.** A few bytes in each such row. Updates of one row, and merging puts of two different builds, still conflict and repeat; see [bug-postgres-writer-starves.md](bug-postgres-writer-starves.md).
 - **Test.** `HiddenFieldDigestsTest`.

@@ -50,6 +50,7 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
 
   final CheckedConnections checkedConnections = new CheckedConnections();
   private final RowReads reads = new RowReads();
+  private final KeyReservations reservations;
   private final SqlTableColumns sqlTables;
   final BuildStatements buildStatements = new BuildStatements(this::getAdoptedState);
   final ColumnReadiness columnReadiness;
@@ -57,6 +58,7 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
 
   PostgresTable(Database database, LongSupplier serverSurvey) {
     super(database, serverSurvey, StoreKind.TABLE, new RowTableChanges());
+    reservations = new KeyReservations(database.getEnvironment().nextRandomLong());
     sqlTables = new SqlTableColumns(database);
     columnReadiness = new ColumnReadiness(database.getEnvironment()::getMonotonicNanos);
     primaryLeases = new PrimaryLeases(database.getEnvironment()::getMonotonicNanos);
@@ -226,9 +228,27 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   }
 
   @Override
+  public CompletableFuture<GetRowResponse> reserveRow(GetRowRequest request) {
+    return callFenced(
+        CallClass.FOREGROUND,
+        request.getHeader(),
+        session -> {
+          reservations.prepareRead(session.pipeline(), request);
+          return RowReads.getRow(session, request);
+        });
+  }
+
+  @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
     return callFencedAtMostOnce(
-        CallClass.FOREGROUND, request.getHeader(), session -> commitRequest(session, request));
+        CallClass.FOREGROUND,
+        request.getHeader(),
+        session -> {
+          reservations.prepareCommit(session.pipeline(), request);
+          CommitResponse response = commitRequest(session, request);
+          reservations.recordOutcome(request, response);
+          return response;
+        });
   }
 
   static CommitResponse commitRequest(FencedSession session, CommitRequest request)

@@ -26,12 +26,16 @@ final class Revisions {
   private record KeyLock(long keyId, long batchId) {
     KeyLock(RowWrite write) {
       this(
-          KEY_LOCK_PREFIX | computeChecksum(write.getFormat() + "/" + write.getKey()),
+          computeKeyLockId(write.getFormat(), write.getKey()),
           BATCH_LOCK_PREFIX | computeChecksum(write.getFormat()));
     }
   }
 
   private Revisions() {}
+
+  static long computeKeyLockId(String format, String key) {
+    return KEY_LOCK_PREFIX | computeChecksum(format + "/" + key);
+  }
 
   /** Locks the keys of {@code writes}. After the commit, the result holds the revision. */
   static List<Long> addKeyAllocation(Pipeline pipeline, List<RowWrite> writes) {

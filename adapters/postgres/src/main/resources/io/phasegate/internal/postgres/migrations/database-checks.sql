@@ -413,3 +413,57 @@ BEGIN
     PERFORM set_config('transaction_timeout', '0', true);
   END IF;
 END $$;
+
+-- The reservations of KeyReservations. They only delay commits, so losing one is harmless.
+
+-- Keys share 1,024 rows, so a reservation that is never ended needs no removal.
+CREATE UNLOGGED TABLE phasegate.key_reservations (
+  slot bigint PRIMARY KEY,
+  lock_id bigint NOT NULL,
+  owner_id bigint NOT NULL,
+  start_time timestamptz NOT NULL
+);
+
+-- Also false once the server's clock has been set back.
+CREATE FUNCTION phasegate.is_reservation_valid(start_time timestamptz) RETURNS boolean LANGUAGE sql AS $$
+  SELECT clock_timestamp() BETWEEN start_time AND start_time + interval '250 milliseconds'
+$$;
+
+-- Returns false if another owner has a valid reservation in the key's slot.
+CREATE FUNCTION phasegate.reserve_key(key_lock_id bigint, caller_id bigint) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  -- The insertion would wait for that owner's commit.
+  IF EXISTS (SELECT FROM phasegate.key_reservations WHERE slot = key_lock_id & 1023
+      AND owner_id <> caller_id AND phasegate.is_reservation_valid(start_time)) THEN
+    RETURN false;
+  END IF;
+  INSERT INTO phasegate.key_reservations AS stored
+  VALUES (key_lock_id & 1023, key_lock_id, caller_id, clock_timestamp())
+  ON CONFLICT (slot) DO UPDATE SET lock_id = key_lock_id, owner_id = caller_id, start_time = clock_timestamp()
+  WHERE stored.owner_id = caller_id OR NOT phasegate.is_reservation_valid(stored.start_time);
+  RETURN FOUND;
+END $$;
+
+-- Ends the caller's reservations of conditional_lock_ids with its commit, and waits for the end of the other
+-- reservations of lock_ids. It does not wait for a later one, so a commit is delayed by at most 250 ms.
+CREATE FUNCTION phasegate.pass_reservations(lock_ids bigint[], conditional_lock_ids bigint[], caller_id bigint)
+RETURNS void LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  reservation phasegate.key_reservations;
+BEGIN
+  FOR reservation IN SELECT stored.* FROM unnest(lock_ids) id JOIN phasegate.key_reservations stored
+    ON slot = id & 1023 AND lock_id = id WHERE phasegate.is_reservation_valid(start_time) ORDER BY slot
+  LOOP
+    IF reservation.owner_id = caller_id AND reservation.lock_id = ANY (conditional_lock_ids) THEN
+      UPDATE phasegate.key_reservations SET start_time = '-infinity'
+      WHERE slot = reservation.slot AND start_time = reservation.start_time;
+    ELSE
+      WHILE phasegate.is_reservation_valid(reservation.start_time) AND EXISTS (SELECT FROM phasegate.key_reservations
+        WHERE slot = reservation.slot AND start_time = reservation.start_time)
+      LOOP
+        PERFORM pg_sleep(0.001);
+      END LOOP;
+    END IF;
+  END LOOP;
+END $$;
