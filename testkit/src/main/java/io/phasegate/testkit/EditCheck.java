@@ -112,6 +112,11 @@ final class EditCheck<O, N> {
       return List.of();
     }
     for (String name : parts.get(0).keySet()) {
+      // Equal elements are matched in order, so an edit of one can move the other's hidden fields.
+      if (converted.before() instanceof List
+          && (hasEqualSibling(parts.get(0), name) || hasEqualSibling(parts.get(1), name))) {
+        continue;
+      }
       List<String> lostPath =
           findLostPart(
               Stream.concat(path.stream(), Stream.of(name)).toList(),
@@ -123,6 +128,11 @@ final class EditCheck<O, N> {
       }
     }
     return List.of();
+  }
+
+  private static boolean hasEqualSibling(Map<String, @Nullable Object> parts, String name) {
+    return parts.keySet().stream()
+        .anyMatch(other -> !other.equals(name) && areEqual(parts.get(other), parts.get(name)));
   }
 
   @SuppressWarnings("unchecked") // A copy has the class of its original.

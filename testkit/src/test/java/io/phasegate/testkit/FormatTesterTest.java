@@ -51,6 +51,24 @@ class FormatTesterTest {
   }
 
   @Test
+  void acceptsListWithoutKeyThatLosesDigits(FormatTester tester) {
+    record OldPrices(List<Integer> dollars) {}
+    record Prices(List<Long> cents) {}
+    Format<OldPrices> oldFormat = Format.define("prices", 1, JsonCodec.of(OldPrices.class));
+    Format<Prices> format =
+        oldFormat.addVersion(
+            2,
+            JsonCodec.of(Prices.class),
+            old -> new Prices(old.dollars().stream().map(dollars -> dollars * 100L).toList()),
+            prices ->
+                new OldPrices(prices.cents().stream().map(cents -> (int) (cents / 100)).toList()));
+
+    tester.checkChange(
+        new Build<>(oldFormat, random -> new OldPrices(random.ints(3, 0, 3).boxed().toList())),
+        new Build<>(format, random -> new Prices(random.longs(3, 0, 300).boxed().toList())));
+  }
+
+  @Test
   void rejectsMergeThatDiscardsWriteOfOldBuild(FormatTester tester) {
     Build<UserV2> build =
         createNewBuild(

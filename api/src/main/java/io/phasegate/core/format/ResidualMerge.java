@@ -659,7 +659,10 @@ final class ResidualMerge {
 
   private Set<List<String>> findDifferingSourcePaths(Object first, Object second)
       throws IOException {
-    return listPaths(FieldDiff.findEdits(sourceShape, first, second, /* comparesByIndex= */ true));
+    return listPaths(
+        ignoresNotation()
+            ? FieldDiff.findEdits(sourceShape, first, second, /* comparesByIndex= */ true)
+            : FieldDiff.findDifferencesByIndex(sourceShape, first, second));
   }
 
   /**
@@ -683,9 +686,17 @@ final class ResidualMerge {
         .allMatch(path -> isCovered(path, permittedPaths));
   }
 
-  private static Set<List<String>> findDifferingPaths(Shape shape, Object first, Object second)
+  private Set<List<String>> findDifferingPaths(Shape shape, Object first, Object second)
       throws IOException {
-    return listPaths(FieldDiff.findEdits(shape, first, second, /* comparesByIndex= */ false));
+    return listPaths(
+        ignoresNotation()
+            ? FieldDiff.findEdits(shape, first, second, /* comparesByIndex= */ false)
+            : FieldDiff.findDifferences(shape, first, second));
+  }
+
+  /** PostgreSQL returns the written notation, except for the rows of releases up to 0.2.0. */
+  private boolean ignoresNotation() {
+    return origin.converterChecksum() == 0;
   }
 
   static Set<List<String>> listPaths(List<ResidualField> fields) {

@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A column returns a value in another notation than the written one, which is no edit. */
+/**
+ * A row of release 0.2.0 has its column's notation in place of the written one, which is no edit.
+ */
 class StoredNotationTest {
   record Total(BigDecimal price) {}
 
@@ -31,6 +33,21 @@ class StoredNotationTest {
     assertThat(format.decode(replacePayload(written, "{\"price\":25.00}"))).isEqualTo(PARTS);
     assertThat(format.decode(replacePayload(written, "{\"price\":25.01}")))
         .isEqualTo(new Parts(new BigDecimal("25.01"), BigDecimal.ZERO));
+  }
+
+  @Test
+  void keepsEditOfTheNotationInACurrentRecord() {
+    Upgrade<Total, Parts> upgrade =
+        Upgrade.of(
+            Total.class,
+            Parts.class,
+            total -> new Parts(total.price(), BigDecimal.ZERO),
+            parts -> new Total(parts.net().add(parts.tax())));
+    BigDecimal edited = new BigDecimal("25.00");
+
+    Parts read = upgrade.readAfterEdit(PARTS, new Total(edited));
+
+    assertThat(read.net().add(read.tax())).isEqualTo(edited);
   }
 
   @Test
@@ -106,6 +123,8 @@ class StoredNotationTest {
   }
 
   private static Envelope replacePayload(Envelope record, String json) {
-    return record.toBuilder().setPayload(ByteString.copyFromUtf8(json)).build();
+    return Upgrade.toReleasedForm(record).toBuilder()
+        .setPayload(ByteString.copyFromUtf8(json))
+        .build();
   }
 }
