@@ -16,10 +16,12 @@ and a rollback erased old fields, and a derived field stopped following its sour
 is a hash that covers the normalized value, so an edit by plain SQL voids the entry. The notation expires with the contract. The list has no residual, and a registration
 reaches the database's fence later than the build's first put, so `RowWrite.writer_version` names the writer's version.
 
-**Limits.** Release 0.2.0 stored no notation, so the key order of its rows is lost. Before the expand, an older build's write to a row without
+Release 0.2.0 stored no notation. For its rows, the merge takes no other scale or time notation for an edit (`StoredNotations`). That rule applies to every store.
+
+**Limits.** A row of 0.2.0 has no trace of its key order, or of whether 5.00 was derived as 5 or written, so no fix can restore either. Before the expand, an older build's write to a row without
 residuals gets the column's scale again.
 
 **Cost.** During a change, `numeric(8,2)` returns 1.5 as 1.5. While a newer version is registered, each write to `jsonb` or mapped columns parses
 its payload once more, and so does a read of a row with a notation. A notation takes about 15 bytes for each rescaled number, and 15 bytes plus one per key for each kind of object.
 
-**Test.** `WrittenNotationTest`.
+**Test.** `WrittenNotationTest`, `StoredNotationTest`.
