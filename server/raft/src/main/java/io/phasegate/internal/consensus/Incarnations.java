@@ -29,6 +29,7 @@ final class Incarnations {
   private final Map<String, Set<Long>> heardIdsByPeerId = new ConcurrentHashMap<>();
   private final Map<String, Set<Long>> supersededIdsByPeerId = new ConcurrentHashMap<>();
   private volatile Incarnation local;
+  private volatile boolean reachedByPeer;
 
   /** A process is identified by its address and the time of its start on both clocks. */
   Incarnations(Address address, long startMillis, long startNanos) {
@@ -41,13 +42,20 @@ final class Incarnations {
     return local;
   }
 
-  /** Supersedes the other processes of this node among {@code heardIds}. */
-  synchronized void supersedeProcesses(List<Long> heardIds) {
+  /**
+   * Supersedes the other processes of this node among {@code heardIds}. Returns false instead while
+   * no peer has called this process, which may be a duplicate or run on a replaced machine.
+   */
+  synchronized boolean supersedeProcesses(List<Long> heardIds) {
+    if (!reachedByPeer) {
+      return heardIds.stream().allMatch(id -> id == local.getId());
+    }
     for (long id : heardIds) {
       if (id != local.getId() && !local.getSupersededIdsList().contains(id)) {
         local = local.toBuilder().addSupersededIds(id).build();
       }
     }
+    return true;
   }
 
   /** Records a request of {@code peerId}, or throws NOT_ADMITTED if its process is superseded. */
@@ -57,6 +65,7 @@ final class Incarnations {
       throw new PhasegateException(
           ErrorCode.NOT_ADMITTED, "another process has started as node=" + peerId);
     }
+    reachedByPeer = true;
     addIds(supersededIdsByPeerId, peerId, incarnation.getSupersededIdsList(), MAX_SUPERSEDED_COUNT);
   }
 

@@ -154,6 +154,13 @@ final class RestartRecovery {
         (id, call) ->
             call.handle(
                 (report, error) -> error == null ? reports.add(report) : silentNodeIds.add(id)));
+    List<Long> heardIds =
+        reports.stream().flatMap(report -> report.getHeardIncarnationIdsList().stream()).toList();
+    if (!group.host().incarnations().supersedeProcesses(heardIds)) {
+      waitReason = "no peer has reached this node; check its address in their cluster files";
+      group.loop().schedule(SURVEY_INTERVAL, this::queryPeers);
+      return;
+    }
     markMissingLogs(reports);
     Optional<String> reason =
         group.host().options().restartRule().findWaitReason(reports, silentNodeIds);
@@ -241,7 +248,6 @@ final class RestartRecovery {
                 throw new PhasegateException(
                     ErrorCode.UNAVAILABLE, "a former process of node=" + peerId + " answered");
               }
-              incarnations.supersedeProcesses(report.getHeardIncarnationIdsList());
               return report;
             });
   }

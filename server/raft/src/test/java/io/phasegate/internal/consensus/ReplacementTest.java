@@ -4,14 +4,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedProcess;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node moves to another address, while its former process keeps running. */
 final class ReplacementTest {
-  /** Node 0 is the leader. A paused former process resumes after its successor's surveys. */
+  /** As after the reboot of a replaced machine, or a second start that cannot bind the port. */
+  @Test
+  void processThatNoPeerReachesStopsNoOther() {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.commitValues(5);
+    List<NodeConfig> otherConfigs = new ArrayList<>(cluster.configs);
+    otherConfigs.set(0, new NodeConfig("replica0", new Address("other-host", 7000), 0));
+    SimulatedProcess process = cluster.simulation.startProcess("other-host");
+    NodeContext context =
+        TestNode.createContext(
+            TestNode.createCluster(otherConfigs, Path.of("/data")),
+            0,
+            process,
+            process.createTransport());
+
+    TestNode<ValueList> otherNode =
+        new TestNode<>(context, new SimulatedDisk(), RaftOptions.DEFAULT, 1, ValueList::new);
+    cluster.runForSeconds(5);
+
+    cluster.verifyGroups();
+    assertThat(otherNode.host.findUnreadyReason().orElseThrow()).contains("no peer has reached");
+  }
+
+  /** Node 0 is the leader. A paused former process resumes after its successor has started. */
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "1, false", "1, true"})
   void keepsValuesWhilePeersRestartWithNewAddress(int movedIndex, boolean isPaused) {
