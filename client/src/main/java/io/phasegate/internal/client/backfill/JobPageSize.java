@@ -13,9 +13,19 @@ final class JobPageSize {
   private static final long TARGET_PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private int maxBytes = 1;
+  private boolean isLastPageDone;
 
   synchronized int getMaxBytes() {
     return maxBytes;
+  }
+
+  /** After a page of rows that are all done, the next one probably needs no call either. */
+  synchronized int getScanBytes() {
+    return isLastPageDone ? MAX_PAGE_BYTES : maxBytes;
+  }
+
+  synchronized void recordPage(boolean isDone) {
+    isLastPageDone = isDone;
   }
 
   /** Grows the page by at most this row, and shrinks it at once after a slow call. */

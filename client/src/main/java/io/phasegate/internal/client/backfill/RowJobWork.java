@@ -28,7 +28,9 @@ import java.util.stream.Stream;
 
 /**
  * Applies a named job to the rows of one shard. Each row commits on condition of its revision, with
- * an inbox marker, so a repeated lease changes no row twice. A record's locator is its key here.
+ * an inbox marker, so a repeated lease changes no row twice. The marker is also read between the
+ * row and the call, so the function never gets its own result. A record's locator is its key here,
+ * and the record of a row that is done has no envelope.
  */
 record RowJobWork(
     WorkerContext context,
@@ -50,6 +52,40 @@ record RowJobWork(
   @Override
   public CompletableFuture<ScanResponse> scanRecords(
       ByteString start, ByteString end, int maxBytes) {
+    int pageBytes = Math.min(maxBytes, pageSize.getScanBytes());
+    return listRows(start, pageBytes)
+        .thenCompose(
+            page ->
+                Futures.collectResults(
+                        page.getRecordsList().stream().map(this::clearEnvelopeIfDone).toList())
+                    .thenApply(rows -> page.toBuilder().clearRecords().addAllRecords(rows).build()))
+        .thenCompose(
+            page -> {
+              int pendingCount = listPendingRows(page.getRecordsList()).size();
+              pageSize.recordPage(pendingCount == 0 && page.getRecordsCount() > 0);
+              return pendingCount > 1 && pageBytes > pageSize.getMaxBytes()
+                  ? scanRecords(start, end, maxBytes)
+                  : CompletableFuture.completedFuture(page);
+            });
+  }
+
+  private static List<ScannedRecord> listPendingRows(List<ScannedRecord> rows) {
+    return rows.stream().filter(ScannedRecord::hasEnvelope).toList();
+  }
+
+  private CompletableFuture<ScannedRecord> clearEnvelopeIfDone(ScannedRecord row) {
+    return isDone(row.getLocator().toStringUtf8())
+        .thenApply(isDone -> isDone ? row.toBuilder().clearEnvelope().build() : row);
+  }
+
+  /** A commit that cannot succeed reads the marker. */
+  private CompletableFuture<Boolean> isDone(String key) {
+    return committer
+        .commitEncodedRow(createRequest(createWrite(key, Long.MAX_VALUE)), lease.getExpectedState())
+        .thenApply(response -> response.getOutcome() != CommitResponse.Outcome.CONFLICT);
+  }
+
+  private CompletableFuture<ScanResponse> listRows(ByteString start, int maxBytes) {
     return context
         .runner()
         .run(
@@ -61,7 +97,7 @@ record RowJobWork(
                         .setFormat(lease.getFormat())
                         .addAllReadableVersions(job.format().getVersions())
                         .setPageToken(start)
-                        .setMaxBytes(Math.min(maxBytes, pageSize.getMaxBytes()))
+                        .setMaxBytes(maxBytes)
                         .build()))
         .thenApply(
             page ->
@@ -79,7 +115,7 @@ record RowJobWork(
 
   @Override
   public BatchConversion createConversion(ScanResponse scan) {
-    return new BatchConversion(this::applyFunction, scan.getRecordsList());
+    return new BatchConversion(this::applyFunction, listPendingRows(scan.getRecordsList()));
   }
 
   private Envelope applyFunction(ScannedRecord record) {
@@ -95,7 +131,9 @@ record RowJobWork(
   @Override
   public CompletableFuture<BatchResult> writeBatch(
       ScanResponse scan, BatchConversion.Result batch) {
-    return writeRows(batch, new Conflicts(0, context.getNowNanos()));
+    int doneCount = scan.getRecordsCount() - listPendingRows(scan.getRecordsList()).size();
+    return writeRows(batch, new Conflicts(0, context.getNowNanos()))
+        .thenApply(BatchResult.ofCount(doneCount)::combineWith);
   }
 
   private CompletableFuture<BatchResult> writeRows(
@@ -182,25 +220,21 @@ record RowJobWork(
                   ? table.reserveRow(request.setLongReservation(true).build())
                   : table.getRow(request.build());
             })
-        .thenApply(
+        .thenCompose(
             row ->
-                new BatchConversion(
-                    this::applyFunction,
-                    row.hasEnvelope()
-                        ? List.of(createRecord(key, row.getRevision(), row.getEnvelope()))
-                        : List.of()));
+                row.hasEnvelope()
+                    ? clearEnvelopeIfDone(createRecord(key, row.getRevision(), row.getEnvelope()))
+                    : CompletableFuture.completedFuture(ScannedRecord.getDefaultInstance()))
+        .thenApply(row -> new BatchConversion(this::applyFunction, listPendingRows(List.of(row))));
   }
 
-  /**
-   * Ignores a failure on a row that is already done. A commit that cannot succeed reads the marker.
-   */
+  /** Ignores a failure on a row that is already done. */
   private CompletableFuture<BatchResult> confirmFailure(QuarantinedRecord failure) {
     String key = failure.getLocator().toStringUtf8();
-    return committer
-        .commitEncodedRow(createRequest(createWrite(key, Long.MAX_VALUE)), lease.getExpectedState())
+    return isDone(key)
         .thenApply(
-            response ->
-                response.getOutcome() == CommitResponse.Outcome.CONFLICT
+            isDone ->
+                !isDone
                     ? BatchResult.ofFailures(
                         List.of(
                             failure.toBuilder()

@@ -110,7 +110,10 @@ final class RowReservations {
     RowWrite write = request.getWrites(0);
     RowId row = new RowId(write.getFormat(), write.getKey());
     Optional<Reservation> held = findReader(row, request.getHeader());
-    if (held.isEmpty() && write.hasExpectedRevision()) {
+    // A commit that expects an unassigned revision only reads its marker, before the holder's
+    // write.
+    if (write.hasExpectedRevision()
+        && (held.isEmpty() || write.getExpectedRevision() == Long.MAX_VALUE)) {
       return commit.get();
     }
     Reservation reservation =

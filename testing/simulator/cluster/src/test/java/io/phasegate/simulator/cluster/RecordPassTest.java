@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordPassTest extends AccountFixture {
   private static final int ROW_COUNT = 300;
@@ -503,6 +504,54 @@ class RecordPassTest extends AccountFixture {
 
     assertThat(getJobStatus().getFinished()).isTrue();
     assertThat(old.get("key-7")).contains(new AccountV1(1, "done"));
+  }
+
+  @Test
+  void retryOfJobCallsTheFunctionForNoRowThatIsDone() {
+    writeRows();
+    old.put("key-7", new AccountV1(0, "invalid")).getOrThrow();
+    List<String> calledKeys = new ArrayList<>();
+    startJobWorker(
+        "worker",
+        (key, row) -> {
+          calledKeys.add(key);
+          return new AccountV1(Long.parseLong("1" + row.fax()), "0");
+        });
+    startJob(0);
+    simulation.runFor(Duration.ofSeconds(15));
+    old.put("key-7", new AccountV1(0, "")).getOrThrow();
+    calledKeys.clear();
+
+    simulation.awaitResult(
+        cluster
+            .getAdmin()
+            .manageQuarantine(
+                QuarantineRequest.newBuilder()
+                    .setAction(QuarantineRequest.Action.RETRY)
+                    .setFormat(FORMAT + "/credit")
+                    .build()));
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(getJobStatus().getFinished()).isTrue();
+    assertThat(calledKeys).containsExactly("key-7");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a job scans once, and does not block the creation of rows",
+      withExceptions = AssertionError.class)
+  void jobChangesRowsThatAreCreatedBeforeItFinishes() {
+    writeRows();
+    startJobWorker("worker", (key, row) -> new AccountV1(row.balance(), "done"));
+    startJob(50);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<String> keys = IntStream.range(0, 20).mapToObj(index -> "added-" + index).toList();
+    keys.forEach(key -> old.put(key, new AccountV1(0, "")).getOrThrow());
+    boolean wasFinished = getJobStatus().getFinished();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(keys)
+        .allMatch(key -> wasFinished || old.get(key).orElseThrow().fax().equals("done"));
   }
 
   private void applyStrictBuild() {
