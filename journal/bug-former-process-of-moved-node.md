@@ -11,6 +11,7 @@ Peers refuse a superseded process, which then stops its replicas. This covers th
 
 **Regression.** At first every start superseded. Another independent tester (a model) showed that a duplicate which could not bind its port, or a replaced machine that booted again,
 then stopped the healthy node. A process now supersedes, and joins Raft, only after a peer has called it.
+The first case then failed writes: the stopped process answered `NOT_LEADER`, so a client with the former file never had its calls forwarded. It now answers `UNAVAILABLE`.
 
 **Rejected.**
 

@@ -70,8 +70,15 @@ record GroupContext(
         .setStartConfirmed(host.confirmedGroupIds().contains(groupId));
   }
 
-  /** Creates a NOT_LEADER refusal that points to {@code leaderId}. */
+  /**
+   * Creates a NOT_LEADER refusal that points to {@code leaderId}. A superseded process refuses with
+   * UNAVAILABLE, so that a client with its address calls the successor through another replica.
+   */
   PhasegateException createNotLeaderException(@Nullable String leaderId) {
+    if (host.incarnations().isLocalSuperseded()) {
+      return new PhasegateException(
+          ErrorCode.UNAVAILABLE, "another process has started as node=" + getNodeId());
+    }
     return new PhasegateException(
         Failure.newBuilder()
             .setCode(ErrorCode.NOT_LEADER)

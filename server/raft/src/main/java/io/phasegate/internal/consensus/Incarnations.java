@@ -30,6 +30,7 @@ final class Incarnations {
   private final Map<String, Set<Long>> supersededIdsByPeerId = new ConcurrentHashMap<>();
   private volatile Incarnation local;
   private volatile boolean reachedByPeer;
+  private volatile boolean localSuperseded;
 
   /** A process is identified by its address and the time of its start on both clocks. */
   Incarnations(Address address, long startMillis, long startNanos) {
@@ -40,6 +41,14 @@ final class Incarnations {
 
   Incarnation getLocal() {
     return local;
+  }
+
+  void markLocalSuperseded() {
+    localSuperseded = true;
+  }
+
+  boolean isLocalSuperseded() {
+    return localSuperseded;
   }
 
   /**

@@ -221,6 +221,7 @@ final class ReplicaHost implements RaftHost {
   }
 
   private void stopReplicas(String cause) {
+    host.incarnations().markLocalSuperseded();
     String reason = "stopped until the node restarts: " + cause;
     replicas.values().forEach(replica -> replica.executeTask(() -> replica.stop(reason)));
   }

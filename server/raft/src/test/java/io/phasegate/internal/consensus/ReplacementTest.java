@@ -1,10 +1,13 @@
 package io.phasegate.internal.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.rpc.NodeContext;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedProcess;
 import java.nio.file.Path;
@@ -65,7 +68,9 @@ final class ReplacementTest {
     cluster.startNodes(firstPeerIndex);
     cluster.runForSeconds(3);
     for (int index = 0; index < 5; index++) {
-      cluster.histories.get(0).appendValue(formerNode.groups.get(0));
+      if (formerNode.groups.get(0).isLeader()) {
+        cluster.histories.get(0).appendValue(formerNode.groups.get(0));
+      }
       cluster.nodes.keySet().forEach(cluster::appendValue);
       cluster.runForSeconds(1);
     }
@@ -77,5 +82,10 @@ final class ReplacementTest {
     assertThat(cluster.histories.get(0).getAcknowledgedCount()).isGreaterThan(10);
     assertThat(formerNode.host.findUnreadyReason().orElseThrow())
         .endsWith("another process has started as node=replica" + movedIndex);
+    assertThatThrownBy(formerNode.groups.get(0).readLinearizable(() -> 0)::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            PhasegateException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 }
