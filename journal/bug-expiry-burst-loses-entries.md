@@ -22,6 +22,7 @@ A burst then still filled the queue during the listing, and stopped writes for 1
 **Cost.** While a replica is away, its peers list each other's keys once for every 65,536 removals, and the writes in flight at that moment reserve again. The queue can take a sixth of the heap.
 A replica that is cut off from both peers, or from one while the other copies, refuses writes when the queue is full.
 
-**Tests.** `CacheCopyTest`, `RemovalSenderTest`, `MemoryLayoutTest`.
+**Tests.** `CacheCopyTest`, `RemovalSenderTest`, `MemoryLayoutTest`. A write after the skip is protected twice, by the revocation and by the removals that the third replica receives,
+so `keepsEntriesThatOneReplicaMissedAfterItSkippedRemovals` fails only without both.
 
 The same tester found that `cache replace` failed after taking effect if the cluster file had no store sections (`cache-replace-fails-without-layout`). It now uses the discovered layout; that fix has only its case, and no test.
