@@ -23,7 +23,7 @@ and X42) are refusals, unknown outcomes, intended behaviour or upgrade steps. It
 | X22 | An unknown Protobuf field goes with a message that the converter drops | No bug: the declared fields go too, and a residual keeps them until the contract |
 | X23 | Converter identity rests on samples | No fix: the equality of two functions is undecidable. `withRevision` declares a difference |
 | X27 | A lost delivery uses an attempt; a hung handler keeps its message | The last attempt is fixed. A hung handler cannot be told from a slow one |
-| X29 | A named job can skip new rows, or run on its own result | **Open, not attempted** |
+| X29 | A named job can skip new rows, or run on its own result | Known; [no scan can close the gap](bug-job-skips-new-row.md) |
 | X32, X33 | Plain SQL and `08007` invalidate late | Known |
 | X34 | A step ends a slow commit; a paused process keeps its row locks | No fix that keeps P4. The commit fails with no effect, and the locks are the application's |
 | X35 | A later partition can be truncated, or read with unfilled columns | The second is fixed. No fix for the first without a superuser's event trigger; such a table is not cached |
@@ -33,5 +33,5 @@ and X42) are refusals, unknown outcomes, intended behaviour or upgrade steps. It
 | X39 | A service that does not declare a table does not hold back its contract | Fixed for SQL that a process has run; see [the entry](bug-undeclared-service-loses-columns.md) |
 | X40 | Messages of 0.1.0 become dead letters | Fixed for a crash; known for a restore |
 | X43 | No online backup; a changed cache starts empty; discards are final | Intended |
-| X44 | Roles do not isolate applications, or a node from them | The node's certificate is known; the rest is intended |
-| X45 | `cluster init` on a replaced host makes a lost disk count as new | **Open, not attempted.** An empty host cannot tell that it is not a new one. By the code, it matters only if a majority is lost |
+| X44 | Roles do not isolate applications, or a node from them | The node's certificate is [known](bug-node-certificate-forwards.md); the rest is intended |
+| X45 | `cluster init` on a replaced host makes a lost disk count as new | [Fixed](bug-repeated-bootstrap.md) |

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.config.Address;
 import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.internal.consensus.RaftMethods;
+import io.phasegate.internal.consensus.protocol.GroupRequest;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
+import io.phasegate.internal.consensus.protocol.SnapshotManifest;
 import io.phasegate.internal.consensus.protocol.TrustDiskRequest;
 import io.phasegate.internal.membership.AdminMethods;
 import io.phasegate.internal.membership.SessionMethods;
@@ -32,6 +35,7 @@ import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.netty.NettyTransport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Set;
@@ -114,6 +118,66 @@ class CertificateRolesTest {
 
     assertThatThrownBy(() -> callNode(Role.NODE, "table-1", LeaderMethods.FORWARD, request))
         .hasMessageContaining("PERMISSION_DENIED");
+  }
+
+  @Test
+  void followerForwardsRequestOfApplicationAndPeerCopiesSnapshot(@TempDir Path directory)
+      throws Exception {
+    RpcMethod<GroupRequest, SnapshotManifest> openSnapshot =
+        new RpcMethod<>(
+            104,
+            "raft.openSnapshot",
+            GroupRequest.parser(),
+            SnapshotManifest.parser(),
+            Priority.CONTROL,
+            Set.of(Role.values()));
+    Path file =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            "tlsDirectory: tls\ncoordinator: {nodes: %s}\ntable: {shards: 1, nodes: %s}\n"
+                .formatted(
+                    TestCluster.formatNodes("coordinator", 1),
+                    TestCluster.formatNodes("table", 3)));
+    try (TestCluster replicated = new TestCluster(file).startAllNodes();
+        NettyTransport application = NettyTransport.create(replicated.config, Role.APPLICATION, 1);
+        NettyTransport node = NettyTransport.create(replicated.config, Role.NODE, 1)) {
+      LeaderForwardRequest request =
+          LeaderForwardRequest.newBuilder()
+              .setTargetNodeId("table-1")
+              .setMethodId(StoreMethods.SCAN_RECORDS.id())
+              .setTimeoutMillis(60_000)
+              .build();
+
+      // The scan has no epoch, so the leader's handler refuses it.
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(
+                          () ->
+                              application
+                                  .openChannel(getAddress(replicated, "table-2"))
+                                  .call(LeaderMethods.FORWARD, request, TestCluster.TIMEOUT)
+                                  .join())
+                      .hasMessageContaining("STALE_EPOCH"));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () ->
+                  node.openChannel(getAddress(replicated, "table-1"))
+                          .call(
+                              openSnapshot,
+                              GroupRequest.newBuilder().setSenderId("table-2").build(),
+                              TestCluster.TIMEOUT)
+                          .join()
+                          .getFilesCount()
+                      > 0);
+    }
+  }
+
+  private static Address getAddress(TestCluster testCluster, String nodeId) {
+    return ClusterNode.getNode(testCluster.config, nodeId).config().address();
   }
 
   @Test

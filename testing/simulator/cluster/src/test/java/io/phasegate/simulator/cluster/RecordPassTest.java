@@ -443,6 +443,22 @@ class RecordPassTest extends AccountFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a row that is created behind the scan counts as created after the job",
+      withExceptions = AssertionError.class)
+  void jobVisitsRowsThatAreCreatedWhileItRuns() {
+    writeRows();
+    startJobWorker("worker", (key, row) -> new AccountV1(row.balance(), "done"));
+    startJob(50);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<String> keys = IntStream.range(0, 20).mapToObj(index -> "added-" + index).toList();
+    keys.forEach(key -> old.put(key, new AccountV1(0, "")).getOrThrow());
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(keys).allSatisfy(key -> assertThat(old.get(key)).contains(new AccountV1(0, "done")));
+  }
+
+  @Test
   void jobKeepsWriteThatCommitsWhileItsFunctionRuns() {
     old.put("key", new AccountV1(0, "")).getOrThrow();
     startJobWorker(
