@@ -12,5 +12,6 @@
 - **Options, none built.** A check of `changed_rows` in each hit would send all cache reads to the database. A commit that waits
   until its keys are blocked needs a way to publish uncommitted keys, such as advisory locks, and a lease for each key on both kinds
   of cache replica; it would also stop those writers during a coordinator outage. A shorter poll only narrows the interval.
-- **Test.** `SqlWritersTest.invalidatesEditWithoutLibraryBeforeCommitReturns` is expected to fail. A service that waits for
+- **Test.** `SqlWritersTest.invalidatesEditWithoutLibraryBeforeCommitReturns`, `invalidatesWriteWithEpochBeforeCommitReturns` and
+  `servesNoRowThatAnotherClientHasRewritten` are expected to fail. A service that waits for
   `is_invalidated` before it acknowledges is not affected.

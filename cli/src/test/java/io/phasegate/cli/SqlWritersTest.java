@@ -487,6 +487,20 @@ class SqlWritersTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the rows of plain SQL with an epoch are invalidated after its commit returns",
+      withExceptions = AssertionError.class)
+  void invalidatesWriteWithEpochBeforeCommitReturns() throws Exception {
+    for (int round = 0; round < 20; round++) {
+      waitUntil(() -> getTitle().equals(cache.getIfPresent("1").map(Card::title)));
+      cluster.executeSql(
+          "BEGIN; SET LOCAL phasegate.epoch = %d; UPDATE products SET title = 'round %d'; COMMIT"
+              .formatted(client.getState().getEpoch(), round));
+      assertThat(getTitle()).contains("round " + round);
+    }
+  }
+
+  @Test
   void keepsIdAndVersionsOfFirstEditInTransaction() throws Exception {
     try (Connection connection = DriverManager.getConnection(cluster.server.getUri())) {
       connection.setAutoCommit(false);
