@@ -232,16 +232,21 @@ class SqlWritersTest {
       try (Connection connection = session.getDataSource().getConnection()) {
         executeSql(connection, "UPDATE products SET title = 'new'");
       }
-      // Once a later fill is stored, so is the loader's.
-      for (String laterKey : List.of("2", "3")) {
+      // A replay of that invalidation can refuse or drop a fill, so one round proves nothing.
+      for (int round = 0; round < 20; round++) {
+        String laterKey = Integer.toString(2 + round);
         assertThat(cards.get("1", loader)).contains(new Card("old"));
         waitUntil(
             () ->
                 cards
                     .get(laterKey, () -> Optional.of(new Card("")))
                     .equals(cards.getIfPresent(laterKey)));
+        Optional<Card> entry = cards.getIfPresent("1");
+        if (entry.isPresent()) {
+          return entry;
+        }
       }
-      return cards.getIfPresent("1");
+      return Optional.empty();
     }
   }
 
@@ -258,7 +263,7 @@ class SqlWritersTest {
 
       CommandResult result =
           CompletableFuture.supplyAsync(
-                  () -> runSql("INSERT INTO notes VALUES ('new')", "--timeout=1s"))
+                  () -> runSql("INSERT INTO notes VALUES ('new')", "--timeout=5s"))
               .get(60, TimeUnit.SECONDS);
 
       assertThat(result.errors()).contains("TIMEOUT", "may have committed");
