@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,14 +69,20 @@ final class JsonComparison {
 
   /**
    * Throws if {@code encoded} lacks a property of {@code stored} that is neither empty nor zero.
+   *
+   * @param isDefault whether a property has the given JSON as its value also when it is absent
    */
-  void checkNoPropertyDiscarded(ByteString stored, ByteString encoded) throws IOException {
+  void checkNoPropertyDiscarded(
+      ByteString stored, ByteString encoded, BiPredicate<List<String>, ByteString> isDefault)
+      throws IOException {
     for (Difference difference :
         compareNodes(List.of(), trees.decode(stored), trees.decode(encoded))) {
-      if (difference.isLoss()
-          && difference.encoded() == null
-          && !OMITTABLE_VALUES.contains(
-              trees.encode(Objects.requireNonNull(difference.stored())).toStringUtf8())) {
+      if (!difference.isLoss() || difference.encoded() != null) {
+        continue;
+      }
+      ByteString value = trees.encode(Objects.requireNonNull(difference.stored()));
+      if (!OMITTABLE_VALUES.contains(value.toStringUtf8())
+          && !isDefault.test(difference.path(), value)) {
         throw new LossException("decoding discards field=" + String.join(".", difference.path()));
       }
     }

@@ -177,9 +177,29 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
     if (codec instanceof JsonCodec<?>) {
       ByteString encoded = codec.encode(decodePayload(stored));
       if (!encoded.equals(stored)) {
-        comparison.checkNoPropertyDiscarded(stored, encoded);
+        comparison.checkNoPropertyDiscarded(
+            stored,
+            encoded,
+            (path, json) ->
+                Trial.runOrElse(() -> hasProperty(decodePayload(encoded), path, json), false));
       }
     }
+  }
+
+  /** {@code path} is that of the JSON, which names an element by its index. */
+  private boolean hasProperty(Object value, List<String> path, ByteString json) throws IOException {
+    ValueNode node = new ValueNode(shape, value);
+    for (String segment : path) {
+      node =
+          node.getShape() instanceof CollectionShape.ListShape list
+              ? new ValueNode(
+                  list.element(), ((List<?>) node.getValue()).get(Integer.parseInt(segment)))
+              : node.findNode(List.of(segment));
+      if (node == null) {
+        return false;
+      }
+    }
+    return json.equals(node.getShape().codec().encode(node.getValue()));
   }
 
   /** Applies {@code notations} to the payload, unless that would change the decoded value. */
