@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CacheBindingTest extends AccountFixture {
   private static final int KEY_COUNT = 100;
@@ -48,6 +49,28 @@ class CacheBindingTest extends AccountFixture {
         assertLookup(newCache, new AccountV2(balance, "email"), expectsHit);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the derivation ID does not cover the function",
+      withExceptions = AssertionError.class)
+  void missesEntryThatAnEarlierDeriveFunctionComputed() {
+    Application<AccountV1> first = startCachingApplication("first", OLD_BUILD);
+    first.put("key", ROW).getOrThrow();
+    simulation.awaitResult(
+        first
+            .client
+            .getReadThroughCache(OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(100, ""))
+            .getAsync("key"));
+    simulation.runFor(Duration.ofSeconds(1));
+    ReadThroughCache<AccountV1> corrected =
+        startCachingApplication("hotfix", OLD_BUILD)
+            .client
+            .getReadThroughCache(OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(200, ""));
+
+    assertThat(simulation.awaitResult(corrected.getAsync("key")).getOrThrow())
+        .contains(new AccountV1(200, ""));
   }
 
   @Test
