@@ -13,7 +13,7 @@ Found by an independent tester (a model) with random histories on 17 lines. The 
 **Wrong guess.** The limit of 16 was suspected for the first row, which occurs with 2 elements too.
 
 **Failed attempts.** Restoring every such difference in a record that has one undid the end of a sale in another line, in 1 of 3,800 elements. A digest of the whole payload
-held only until the next edit of any field.
+held only until the next edit of any field. Taking the segment before the field for the element's key made a put of 3,000 nested prices time out (`overriding-put-of-nested-prices-times-out`).
 
 **Limits.** Above 64 fields that all change the old record, only some are probed for a masked edit, and above 128 the later ones share a result. In a list of more than 64 elements, conflicts
 that no path attributes to one element get 65,536 / n trials, and at least 128. A larger object is not searched for two invalid fields among fields that are valid only together.

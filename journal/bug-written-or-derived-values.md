@@ -23,7 +23,8 @@ that `up` had looked up after an edit (`hotfix-restores-stale-lookup`). After an
 
 **Later finds.** After the switch, and through a migration, the mark carries the hashes of the written defaults, which a rollback lists again. The mark's checksum did not match
 the bytes that `jsonb` or mapped columns return (`derivation-mark-ignored-in-jsonb`), so it also has a digest of the decoded value.
-A list with a merge function and no key had no paths for its defaults (`merge-function-loses-written-default`). They are now named by index, so an element that old code inserts before them can get one instead.
+A list with a merge function and no key had no paths for its defaults (`merge-function-loses-written-default`). They are now named by a hash of the element's other values, so an element that old code edits gets the corrected default.
+An index gave the default to an element that old code had inserted (`written-default-moves-to-inserted-element`).
 
 **No fix is possible** for a written value that equals a computed one, whose test in `CorrectedConverterTest` is expected to fail. A currency that `up` looks up from the country, and a
 search key that it computes from the name, give the same calls and results. After an edit of the source, the first should stay and the second must follow. Only the application knows which it is.

@@ -18,28 +18,58 @@ final class ConflictSearch {
   private ConflictSearch() {}
 
   /**
-   * Like {@link #findSoleCauses}, in three trials if each conflict has the key of its cause as a
-   * path segment. Two of them check that each half of those causes has exactly its own conflicts.
+   * Like {@link #findSoleCauses}, in three trials if each conflict has the keys of its cause as
+   * path segments, or if each candidate causes conflicts in one object. Two of the trials check
+   * that each half of those causes has exactly its own conflicts.
    */
   static <C> Set<C> findCausesByKey(
       List<C> candidates,
-      Function<C, String> getKey,
+      Function<C, List<String>> getKeys,
       Function<List<C>, Set<List<String>>> findConflicts) {
-    Function<List<C>, List<C>> listAffected =
-        subset -> {
-          Set<String> segments = new HashSet<>();
-          findConflicts.apply(subset).forEach(segments::addAll);
-          return candidates.stream()
-              .filter(candidate -> segments.contains(getKey.apply(candidate)))
-              .toList();
-        };
-    List<C> affected = listAffected.apply(candidates);
-    int middle = affected.size() / 2;
-    boolean areCauses =
-        !affected.isEmpty()
-            && Stream.of(affected.subList(0, middle), affected.subList(middle, affected.size()))
-                .allMatch(half -> listAffected.apply(half).equals(half));
-    return areCauses ? Set.copyOf(affected) : findSoleCauses(candidates, findConflicts);
+    Set<List<String>> conflicts = findConflicts.apply(candidates);
+    List<C> affected = listAffected(candidates, getKeys, conflicts);
+    if (!affected.isEmpty()
+        && splitList(affected)
+            .allMatch(
+                half ->
+                    listAffected(candidates, getKeys, findConflicts.apply(half)).equals(half))) {
+      return Set.copyOf(affected);
+    }
+    return countParents(conflicts) == candidates.size()
+            && splitList(candidates)
+                .allMatch(half -> countParents(findConflicts.apply(half)) == half.size())
+        ? Set.copyOf(candidates)
+        : findSoleCauses(candidates, findConflicts);
+  }
+
+  private static <C> List<C> listAffected(
+      List<C> candidates, Function<C, List<String>> getKeys, Set<List<String>> conflicts) {
+    Map<String, List<List<String>>> pathsBySegment = new HashMap<>();
+    for (List<String> path : conflicts) {
+      path.forEach(
+          segment ->
+              pathsBySegment.computeIfAbsent(segment, unused -> new ArrayList<>()).add(path));
+    }
+    return candidates.stream()
+        .filter(
+            candidate -> {
+              List<String> keys = getKeys.apply(candidate);
+              return !keys.isEmpty()
+                  && pathsBySegment.getOrDefault(keys.get(0), List.of()).stream()
+                      .anyMatch(path -> path.containsAll(keys));
+            })
+        .toList();
+  }
+
+  private static long countParents(Set<List<String>> paths) {
+    return paths.stream()
+        .map(path -> path.subList(0, Math.max(0, path.size() - 1)))
+        .distinct()
+        .count();
+  }
+
+  private static <C> Stream<List<C>> splitList(List<C> list) {
+    return Stream.of(list.subList(0, list.size() / 2), list.subList(list.size() / 2, list.size()));
   }
 
   /**

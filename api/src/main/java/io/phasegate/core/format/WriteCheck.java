@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Finds the fields of an older version's residual that a write overrides. Restored in the payload,
@@ -83,12 +84,13 @@ final class WriteCheck {
 
   /** Takes one field of several elements, which are incompatible together. */
   private void addCompatibleElements(Set<ResidualField> kept, List<ResidualField> fields) {
+    ValueNode payload = new ValueNode(down.target().shape(), down.convertForward(written));
     Set<ResidualField> overridden =
         fields.size() <= MAX_BISECTED_FIELD_COUNT
             ? Set.of()
             : ConflictSearch.findCausesByKey(
                 fields,
-                WriteCheck::getElementKey,
+                field -> listElementKeys(payload, field),
                 subset -> {
                   Set<ResidualField> trial = new HashSet<>(kept);
                   trial.addAll(subset);
@@ -103,9 +105,17 @@ final class WriteCheck {
     }
   }
 
-  /** Returns the segment before the field's name, which the other version's path may have too. */
-  private static String getElementKey(ResidualField field) {
-    return field.getPath(Math.max(0, field.getPathCount() - 2));
+  /** Returns the keys of the elements around {@code field}, which both versions may have. */
+  private static List<String> listElementKeys(ValueNode payload, ResidualField field) {
+    List<String> path = field.getPathList();
+    return IntStream.range(0, path.size())
+        .filter(
+            index -> {
+              ValueNode parent = payload.findNode(path.subList(0, index));
+              return parent != null && parent.getShape() instanceof CollectionShape;
+            })
+        .mapToObj(path::get)
+        .toList();
   }
 
   /** Otherwise the merge of a read starts from the same values with and without those fields. */

@@ -57,8 +57,8 @@ final class WrittenDefaults {
                   path ->
                       previous == null
                           || earlierPaths.contains(path)
-                          || earlierHashes.contains(path.hashCode()))
-              .map(List::hashCode)
+                          || earlierHashes.contains(hashPath(down.samples(), root, path)))
+              .map(path -> hashPath(down.samples(), root, path))
               .toList();
       if (!pathHashes.isEmpty()) {
         WrittenDefault.Builder written =
@@ -107,7 +107,7 @@ final class WrittenDefaults {
       for (List<String> path :
           ValuePatterns.listPaths(root, written.getPattern(), up.forward().merge != null)) {
         // After an edit, a value that is not the converter's default may follow from that edit.
-        if (pathHashes.contains(path.hashCode())
+        if (pathHashes.contains(hashPath(up.reverseSamples(), root, path))
             && (!isEdited || hasValue(root.findNode(path), currentDefault))
             && !ancestors.contains(path)
             && !ResidualMerge.isCovered(path, subtrees)) {
@@ -120,6 +120,33 @@ final class WrittenDefaults {
       }
     }
     return result == null ? residual : result.build();
+  }
+
+  /** Old code can move an element without a key, so its other values stand for its index. */
+  private static int hashPath(ConversionSamples samples, ValueNode root, List<String> path) {
+    int keyIndex = path.lastIndexOf(CollectionShape.ListShape.INDEX_KEY_SEGMENT);
+    if (keyIndex < 0) {
+      return path.hashCode();
+    }
+    List<String> elementPath = path.subList(0, keyIndex + 2);
+    ValueNode element = Objects.requireNonNull(root.findNode(elementPath));
+    String prefix = Objects.requireNonNull(ValuePatterns.findPattern(root, elementPath));
+    String ownPattern = Objects.requireNonNull(ValuePatterns.findPattern(root, path));
+    long digest = ownPattern.hashCode();
+    for (Map.Entry<String, ValueNode> part :
+        ValuePatterns.listParts(element.getShape(), element.getValue()).entrySet()) {
+      String pattern = StructuredCodec.appendName(prefix, part.getKey());
+      ValueNode node = part.getValue();
+      if (node.getShape() instanceof Shape.Scalar
+          && !ValuePatterns.isWithin(pattern, ownPattern)
+          && !samples.getHiddenPatterns().contains(pattern)) {
+        digest +=
+            ValueDigests.combineDigests(
+                pattern.hashCode(),
+                ValueDigests.computeStoredDigest(node.getShape(), node.getValue()));
+      }
+    }
+    return Long.hashCode(digest);
   }
 
   private static int computeDigest(Version version, Object payload) {

@@ -2,6 +2,7 @@ package io.phasegate.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +33,28 @@ class ConflictSearchTest {
 
     assertThat(
             ConflictSearch.findCausesByKey(
-                CANDIDATES, String::valueOf, subset -> subset.contains(5) ? paths : Set.of()))
+                CANDIDATES,
+                candidate -> List.of(candidate.toString()),
+                subset -> subset.contains(5) ? paths : Set.of()))
         .containsExactly(5);
+  }
+
+  @Test
+  void needsThreeTrialsIfAllAreCausesUnderOtherKeys() {
+    List<List<Integer>> trials = new ArrayList<>();
+
+    Set<Integer> causes =
+        ConflictSearch.findCausesByKey(
+            CANDIDATES,
+            candidate -> List.of("key" + candidate),
+            subset -> {
+              trials.add(subset);
+              Set<List<String>> paths = new HashSet<>();
+              subset.forEach(candidate -> paths.add(List.of("line" + candidate, "discount")));
+              return paths;
+            });
+
+    assertThat(causes).hasSameElementsAs(CANDIDATES);
+    assertThat(trials).hasSize(3);
   }
 }

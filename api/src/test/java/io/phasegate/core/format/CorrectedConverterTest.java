@@ -195,11 +195,11 @@ class CorrectedConverterTest {
     Basket written = new Basket("Ann", List.of(new Entry("lamp", "USD")));
     Envelope stored = createBuild.apply("USD").encode(written, States.ONLY_V1, null);
     Envelope edited =
-        oldBuild.encode(new OldBasket("Bo", List.of("lamp", "desk")), States.ONLY_V1, stored);
+        oldBuild.encode(new OldBasket("Bo", List.of("desk", "lamp")), States.ONLY_V1, stored);
 
     assertThat(createBuild.apply("EUR").decode(stored)).isEqualTo(written);
     assertThat(createBuild.apply("EUR").decode(edited).entries())
-        .containsExactly(new Entry("lamp", "USD"), new Entry("desk", "EUR"));
+        .containsExactly(new Entry("desk", "EUR"), new Entry("lamp", "USD"));
   }
 
   @Test
