@@ -17,6 +17,9 @@ Column aliases (`items AS items(id, title, hidden)`) keep the key and the system
 **What stays.** The target of a write cannot be a subquery, and a subquery has no key for `GROUP BY`, no row type and no system columns. Such statements are left unchanged, as is the text of a
 `PreparedStatement` from before the change. Qualifying the name instead would need the server's name resolution in the client.
 
+**Regression.** The first version also replaced a table under `*`, which then had fewer columns than a copy of the table or its `RETURNING *`. A tester (a model) showed an `INSERT ... SELECT *` that stored
+shifted values (`projection-shifts-select-star`). A statement with such an asterisk is now left unchanged. The search for a key after `GROUP BY` took quadratic time (`projection-check-is-quadratic`), and is now linear.
+
 **Cost.** Such a function must qualify the name first, or have the exempting comment. Preparing such a statement costs two queries during the change.
 
 **Tests.** `ColumnTriggerTest.refusesFunctionWhoseNameAddedColumnWouldCapture`, and `BuildStatementsTest`, whose expected failures show what stays.

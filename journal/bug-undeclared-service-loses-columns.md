@@ -12,6 +12,10 @@ The leader pauses the contract of a change that drops a column, and commits no s
 The pause is in the log, and ends only when the service declares the table or an operator resumes. Ending it with the process was rejected: a restart would contract the table before the new process had run its first query.
 Refusing the statement was rejected, because it would fail the service earlier than the contract does. Holding for every service that does not declare the table would hold forever where services have tables of their own.
 
+**Second attempt.** A tester (a model) found that the next heartbeat undid a `resume`, so a `WITH` query of the table's name held the contract forever (`resume-keeps-undeclared-pause`), and that a second
+service was forgotten with its process (`second-undeclared-service-forgotten`). The leader now remembers each service for each change, pauses for one after the other, and takes a `resume` for the acceptance of the named one.
+Only the current pause is in the log: a new leader asks again for an accepted service, and does not know a further one that has stopped.
+
 **What stays.** No evidence exists of SQL that has not run, or whose process ended before its next heartbeat or before the change. PostgreSQL has no trigger for a query, so a client without the library is not seen either.
 
 **Cost.** One more pass over the tokens of each statement, and up to 10,000 names in a process. A service that names the table holds the contract even if it uses no dropped column.

@@ -211,8 +211,6 @@ class SqlTableChangeTest {
       assertThat(executeUntilAccepted(reports, query)).containsExactly("acme 0");
       cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
       waitForStatus("service=reports uses without declaring it");
-      cluster.nodes.runSuccessfully("resume products");
-      waitForStatus("service=reports uses without declaring it");
     }
     // Neither the next leader nor the next process has seen the query.
     cluster.nodes.stopNode(waitForStatus("coordinator-\\d"));
@@ -223,6 +221,26 @@ class SqlTableChangeTest {
     }
     try (Phasegate unused = createReportsBuilder("2").sqlTable(RENAMED).connect()) {
       waitForColumns("id", "price", "name", "brand", "model", "cents");
+    }
+  }
+
+  @Test
+  void holdsContractForEachUndeclaredServiceUntilOperatorResumes() throws Exception {
+    startCluster(1);
+    try (Phasegate reports = createReportsBuilder("1").connect()) {
+      try (Phasegate job = createReportsBuilder("1").service("job").connect()) {
+        executeUntilAccepted(reports, "SELECT id FROM products WHERE id = 1");
+        executeUntilAccepted(job, "SELECT id FROM products WHERE id = 1");
+        // Each process reports the table when it confirms the steps of this change.
+        cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
+      }
+      String firstService = waitForStatus("(reports|job)(?= uses without declaring it)");
+      cluster.nodes.runSuccessfully("resume products");
+      waitForStatus(
+          (firstService.equals("job") ? "reports" : "job") + " uses without declaring it");
+      waitForColumns("id", "title", "price", "name");
+      cluster.nodes.runSuccessfully("resume products");
+      waitForColumns("id", "price", "name");
     }
   }
 

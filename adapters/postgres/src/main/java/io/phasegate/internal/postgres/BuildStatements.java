@@ -53,7 +53,9 @@ final class BuildStatements {
             text.equals(sql)
                 ? statements
                 : SqlLexer.splitStatements(text, standardConformingStrings));
+    // The string itself can set another version.
     if (!inserts.isEmpty()
+        && !sql.contains("phasegate.versions")
         && connection.getTransactionState() != TransactionState.FAILED
         && hiddenColumns.hasDroppedColumns(connection, state.get(), versions)) {
       text = InsertColumnList.addColumnLists(text, inserts, connection, versions);

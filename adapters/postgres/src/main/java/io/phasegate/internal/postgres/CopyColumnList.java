@@ -44,9 +44,21 @@ final class CopyColumnList {
     }
   }
 
+  /** Returns the expression of a statement's version, in which phasegate.versions has priority. */
+  static String formatVersion(String format, int buildVersion) {
+    return "coalesce(substring(' ' || current_setting('phasegate.versions', true) FROM %s)::integer, %d)"
+        .formatted(SqlNames.quoteLiteral(" " + format + "=([0-9]{1,9})"), buildVersion);
+  }
+
   static String formatVersionRows(Map<String, Integer> versions) {
     return versions.entrySet().stream()
-        .map(entry -> "(" + SqlNames.quoteLiteral(entry.getKey()) + ", " + entry.getValue() + ")")
+        .map(
+            entry ->
+                "("
+                    + SqlNames.quoteLiteral(entry.getKey())
+                    + ", "
+                    + formatVersion(entry.getKey(), entry.getValue())
+                    + ")")
         .collect(Collectors.joining(", "));
   }
 }

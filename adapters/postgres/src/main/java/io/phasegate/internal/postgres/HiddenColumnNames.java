@@ -48,7 +48,7 @@ final class HiddenColumnNames {
       FROM (SELECT phasegate.find_sql_table(%1$s)::oid) target(id),
         LATERAL (SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped
           AND attname NOT IN (SELECT hidden ->> 'name' FROM phasegate.column_changes stored,
-              json_array_elements(plan::json -> CASE WHEN stored.version > %2$d THEN 'added' ELSE 'dropped' END) hidden
+              json_array_elements(plan::json -> CASE WHEN stored.version > %2$s THEN 'added' ELSE 'dropped' END) hidden
             WHERE stored.format = %1$s AND stage <> 'CONTRACTED')
           ORDER BY attnum)) visible(columns)
       WHERE id = to_regclass(%3$s) AND has_table_privilege(id, 'SELECT')
@@ -184,7 +184,7 @@ final class HiddenColumnNames {
     String query =
         COLUMNS_QUERY.formatted(
             SqlNames.quoteLiteral(format),
-            version,
+            CopyColumnList.formatVersion(format, version),
             projection.source().formatNameLiteral(),
             source.references().stream()
                 .map(Reference::formatNameLiteral)

@@ -2,6 +2,7 @@ package io.phasegate.internal.postgres;
 
 import io.phasegate.internal.postgres.SqlLexer.Token;
 import io.phasegate.internal.postgres.TableReferences.Reference;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -50,15 +51,12 @@ record SourceProjection(String sql, List<Token> tokens, Reference source) {
     return column.contains("\"")
         || IntStream.range(0, tokens.size())
             .anyMatch(
-                index ->
-                    readName(index).startsWith(column)
-                        || getText(index).equals("NATURAL")
-                        || (getText(index).equals("*") && !getText(index - 1).equals("(")));
+                index -> readName(index).startsWith(column) || getText(index).equals("NATURAL"));
   }
 
   /**
-   * Returns false if the statement may need what only a table has: its row type, a system column,
-   * or the key that determines the other columns of a group.
+   * Returns false if the statement may need what only a table has: all of its columns, its row
+   * type, a system column, or the key that determines the other columns of a group.
    */
   boolean keepsMeaning(List<String> columns, List<String> keyColumns, List<Reference> references) {
     int aliasIndex = findAliasIndex();
@@ -79,8 +77,12 @@ record SourceProjection(String sql, List<Token> tokens, Reference source) {
                             new SourceProjection(sql, tokens, reference).findAliasIndex())
                         .boxed())
             .collect(Collectors.toSet());
+    Set<String> keyOutputs = listKeyOutputs(keyColumns);
     boolean isAfterGroupBy = false;
     for (int index = 0; index < tokens.size(); index++) {
+      if (isColumnAsterisk(index)) {
+        return false;
+      }
       String name = readName(index);
       if (name.equals(alias)
           && !definitionIndexes.contains(index)
@@ -88,7 +90,9 @@ record SourceProjection(String sql, List<Token> tokens, Reference source) {
         return false;
       }
       isAfterGroupBy |= getText(index).equals("GROUP");
-      if (isAfterGroupBy && !keyColumns.isEmpty() && mayBeKeyColumn(index, alias, keyColumns)) {
+      if (isAfterGroupBy
+          && !keyColumns.isEmpty()
+          && mayBeKeyColumn(index, alias, keyColumns, keyOutputs)) {
         return false;
       }
       // The table's name can be that of a WITH query.
@@ -104,29 +108,45 @@ record SourceProjection(String sql, List<Token> tokens, Reference source) {
     if (!getText(index + 1).equals(".")) {
       return previous.equals("OF");
     }
-    return getText(index + 2).equals("*")
-        ? Set.of("SELECT", "DISTINCT", ",").contains(previous)
-            && Set.of("FROM", ",").contains(getText(index + 3))
-        : !previous.equals(".") && columns.contains(readName(index + 2));
+    return !previous.equals(".") && columns.contains(readName(index + 2));
+  }
+
+  /** Its columns can be matched by position with those of a copy, or of the table itself. */
+  private boolean isColumnAsterisk(int index) {
+    return getText(index).equals("*")
+        && !getText(index - 1).equals("(")
+        && Set.of("", ",", ")", "FROM", "INTO").contains(getText(index + 1))
+        && !(getText(index - 1).equals("SELECT") && getText(index - 3).equals("EXISTS"));
   }
 
   /** GROUP BY can also name an output column by its number or its alias. */
-  private boolean mayBeKeyColumn(int index, String alias, List<String> keyColumns) {
+  private boolean mayBeKeyColumn(
+      int index, String alias, List<String> keyColumns, Set<String> keyOutputs) {
     if (getText(index - 1).equals(".")) {
       return readName(index - 2).equals(alias) && keyColumns.contains(readName(index));
     }
     return keyColumns.contains(readName(index))
-        || (Set.of("BY", ",").contains(getText(index - 1))
-            && IntStream.range(0, index)
-                .anyMatch(output -> isKeyOutput(output, index, keyColumns)));
+        || (Set.of("BY", ",", "(", "DISTINCT", "ALL").contains(getText(index - 1))
+            && (Character.isDigit(getText(index).charAt(0))
+                ? !keyOutputs.isEmpty()
+                : keyOutputs.contains(readName(index))));
   }
 
-  private boolean isKeyOutput(int outputIndex, int groupIndex, List<String> keyColumns) {
-    int aliasIndex = outputIndex + (getText(outputIndex + 1).equals("AS") ? 2 : 1);
-    boolean isKey = keyColumns.contains(readName(outputIndex));
-    return Character.isDigit(getText(groupIndex).charAt(0))
-        ? isKey || (getText(outputIndex).equals("*") && !getText(outputIndex - 1).equals("("))
-        : isKey && readName(aliasIndex).equals(readName(groupIndex));
+  /** Returns the key columns that the statement names, and the names that can be their aliases. */
+  private Set<String> listKeyOutputs(List<String> keyColumns) {
+    Set<String> names = new HashSet<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (keyColumns.contains(readName(index))) {
+        int aliasIndex = index + 1;
+        while (getText(aliasIndex).equals(")") || getText(aliasIndex).equals("AS")) {
+          aliasIndex++;
+        }
+        names.add(readName(index));
+        names.add(readName(aliasIndex));
+      }
+    }
+    names.remove("");
+    return names;
   }
 
   private boolean isQueryName(int index) {

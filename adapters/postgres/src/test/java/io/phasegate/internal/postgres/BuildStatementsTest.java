@@ -31,16 +31,20 @@ class BuildStatementsTest extends SqlTableFixture {
           "SELECT length(title) AS name FROM items GROUP BY name",
           "SELECT name || count(*) FROM items i JOIN sellers s ON s.id = i.id GROUP BY name",
           "SELECT name FROM items, (VALUES ('x')) AS names (name)",
-          "WITH s AS (SELECT * FROM sellers) SELECT name FROM s JOIN items USING (id)",
-          "SELECT name, items.* FROM items JOIN sellers USING (id) FOR UPDATE OF items",
+          "WITH s AS (SELECT id, name FROM sellers) SELECT name FROM s JOIN items USING (id)",
+          "SELECT name, items.title FROM items JOIN sellers USING (id) FOR UPDATE OF items",
           "UPDATE sellers SET id = id WHERE name IN (SELECT brand FROM items WHERE brand = name) RETURNING name",
           "UPDATE sellers s SET id = i.id FROM items i WHERE i.id = s.id RETURNING name",
           "DELETE FROM sellers USING items WHERE brand = name AND false RETURNING name",
           JOIN + "; " + JOIN,
+          "SELECT name FROM sellers WHERE EXISTS (SELECT * FROM items WHERE brand = name AND id * 2 = 2)",
           // A subquery cannot replace the table in these, and their name is not captured.
           "SELECT title AS name FROM items GROUP BY id ORDER BY name",
           "SELECT title AS name, id FROM items GROUP BY 2 ORDER BY name",
           "SELECT title AS name, id AS k FROM items GROUP BY k ORDER BY name",
+          "SELECT title AS name, (id) k FROM items GROUP BY (k, brand) ORDER BY name",
+          "SELECT title AS name, id FROM items GROUP BY DISTINCT 2 ORDER BY name",
+          "WITH changed AS (UPDATE items SET id = id RETURNING *) SELECT * FROM changed UNION ALL SELECT * FROM items WHERE id IN (SELECT id FROM sellers WHERE name = 'Ann') ORDER BY 1",
           "SELECT count(ctid) AS name FROM items ORDER BY name",
           "SELECT describe(i) AS name FROM items i ORDER BY name",
           "SELECT describe(i.*) AS name FROM items i ORDER BY name",
@@ -214,6 +218,67 @@ class BuildStatementsTest extends SqlTableFixture {
         advanceUntilIdle();
       }
     }
+  }
+
+  @Test
+  void keepsPositionsOfAsteriskInStatementWithHiddenName() throws Exception {
+    executeSql("CREATE TABLE posts AS SELECT 1 id, 'post' title");
+    renameTitle();
+    for (String list : List.of("*", "items.*", "DISTINCT ON (id) *")) {
+      assertThat(
+              runAs(
+                  2,
+                  "CREATE TEMP TABLE staged (LIKE items)",
+                  "INSERT INTO staged SELECT "
+                      + list
+                      + " FROM items WHERE id IN (SELECT id FROM posts WHERE title = 'post')",
+                  "SELECT (brand, name) FROM staged"))
+          .containsExactly("(Ann,a)");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a subquery would narrow it", withExceptions = SQLException.class)
+  void selectsAsteriskInJoinWithNameOfAddedColumn() throws Exception {
+    renameTitle();
+    assertThat(runAs(1, "SELECT name, items.* FROM items JOIN sellers USING (id)"))
+        .containsExactly("Ann");
+  }
+
+  @Test
+  void insertsByPositionOfVersionThatSettingNames() throws Exception {
+    dropTitle();
+    String setting = "SET phasegate.versions = 'items=1'";
+    runAs(2, setting, "INSERT INTO items VALUES (1, 'a', 'Ann')");
+    runAs(2, setting + "; INSERT INTO items VALUES (2, 'b', 'Bob')");
+    assertThat(executeSql("SELECT brand FROM items ORDER BY id")).containsExactly("Ann", "Bob");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it gets no column list", withExceptions = AssertionError.class)
+  void insertsByPositionInBlock() throws Exception {
+    assertColorIsInserted("DO $$ BEGIN INSERT INTO items VALUES (1, NULL, 'red'); END $$");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it gets no column list", withExceptions = AssertionError.class)
+  void insertsByPositionAfterDdl() throws Exception {
+    assertColorIsInserted("CREATE TEMP TABLE other (); INSERT INTO items VALUES (1, NULL, 'red')");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it gets no column list", withExceptions = AssertionError.class)
+  void insertsByPositionIntoTemporaryCopy() throws Exception {
+    assertColorIsInserted(
+        "CREATE TEMP TABLE staged (LIKE items)",
+        "INSERT INTO staged VALUES (1, NULL, 'red')",
+        "INSERT INTO items TABLE staged");
+  }
+
+  private void assertColorIsInserted(String... sqlStrings) throws Exception {
+    dropTitle();
+    runAs(2, sqlStrings);
+    assertThat(executeSql("SELECT color FROM items")).containsExactly("red");
   }
 
   @Test

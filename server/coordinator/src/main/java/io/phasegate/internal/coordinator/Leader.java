@@ -266,7 +266,6 @@ final class Leader implements MembershipListener, AutoCloseable {
     nonMembers.recordRemoval(connections.removeMember(member));
     links.removeMember(member);
     barrier.removeMember(member);
-    undeclaredTables.removeMember(member);
     queues.recordConsumers(member, List.of());
   }
 

@@ -16,6 +16,7 @@ import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.FormatState;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,10 +29,19 @@ import java.util.stream.Collectors;
 final class UndeclaredTableMonitor {
   private static final String REASON_PREFIX = "the contract would drop columns of a table that ";
 
-  private record Report(String service, List<String> tables) {}
+  /** What this leader knows about one change. A service is represented by its pause reason. */
+  private static final class Hold {
+    final Set<String> pendingReasons = new LinkedHashSet<>();
+
+    /** The reasons of the pauses that an operator has resumed. */
+    final Set<String> acceptedReasons = new HashSet<>();
+
+    /** The last pause that was seen, if only an operator's resume can have ended it. */
+    String observedReason = "";
+  }
 
   private final LeaderTerm term;
-  private final Map<Long, Report> reportsBySessionId = new HashMap<>();
+  private final Map<Long, Hold> holdsByChangeId = new HashMap<>();
   private final Set<String> appendingTables = new HashSet<>();
   private long cancelledProposalId;
 
@@ -40,55 +50,101 @@ final class UndeclaredTableMonitor {
   }
 
   void recordReport(Member member, List<String> tables) {
-    if (!tables.isEmpty()) {
-      Report report = new Report(member.identity().getService(), tables);
-      reportsBySessionId.put(member.getSessionId(), report);
-      pauseChanges(report);
+    for (String table : tables) {
+      String reason = formatReason(member.identity().getService(), table);
+      boolean isNew = false;
+      for (Change change : listDroppingChanges(table)) {
+        Hold hold = getHold(change);
+        isNew |= !hold.acceptedReasons.contains(reason) && hold.pendingReasons.add(reason);
+      }
+      if (isNew) {
+        updateTable(table);
+      }
     }
-  }
-
-  void removeMember(Member member) {
-    reportsBySessionId.remove(member.getSessionId());
   }
 
   /** Each member's confirmation has its report, so no contract can precede the pause. */
   boolean isProposalBlocked() {
-    return !reportsBySessionId.isEmpty()
+    return !holdsByChangeId.isEmpty()
         && term.getState().getSteps().findProposal().stream()
             .flatMap(proposal -> proposal.getOperationsList().stream())
             .filter(operation -> operation.getKind() == Operation.Kind.CONTRACT)
-            .anyMatch(
-                operation ->
-                    listDroppingChanges(operation.getFormat()).stream()
-                            .anyMatch(change -> change.getId() == operation.getChangeId())
-                        && reportsBySessionId.values().stream()
-                            .anyMatch(report -> report.tables().contains(operation.getFormat())));
+            .map(operation -> holdsByChangeId.get(operation.getChangeId()))
+            .anyMatch(hold -> hold != null && !hold.pendingReasons.isEmpty());
   }
 
-  /** Withdraws a blocked proposal, and ends each pause whose service now declares the table. */
+  /** Pauses and resumes the changes, and withdraws a blocked proposal. */
   void updatePauses() {
-    if (isProposalBlocked()) {
-      reportsBySessionId.values().forEach(this::pauseChanges);
-      long proposalId = term.getState().getSteps().getProposalId();
-      if (proposalId != cancelledProposalId) {
-        cancelledProposalId = proposalId;
-        term.appendCommand(LogCommand.newBuilder().setCancelProposalId(proposalId));
-      }
-    }
+    Set<Long> changeIds = new HashSet<>();
     for (String table : term.getState().getChanges().listChangingFormats()) {
-      Set<String> reasons =
-          term.getState().getChanges().listUnfinishedChanges(table).stream()
-              .filter(change -> change.getHaltCause() == HaltCause.OLD_COLUMNS_IN_USE)
-              .map(Change::getPauseReason)
-              .filter(reason -> reason.startsWith(REASON_PREFIX))
-              .collect(Collectors.toSet());
-      if (!reasons.isEmpty() && listResolvedReasons(table).containsAll(reasons)) {
-        appendCommand(
-            table,
-            AdminCommand.newBuilder()
-                .setResume(ResumeChange.newBuilder().setFormat(table).setOnlyHalt(true)));
+      if (term.getState().getSteps().isSqlTable(table)) {
+        listDroppingChanges(table).forEach(change -> changeIds.add(change.getId()));
+        updateTable(table);
       }
     }
+    holdsByChangeId.keySet().retainAll(changeIds);
+    long proposalId = term.getState().getSteps().getProposalId();
+    if (isProposalBlocked() && proposalId != cancelledProposalId) {
+      cancelledProposalId = proposalId;
+      term.appendCommand(LogCommand.newBuilder().setCancelProposalId(proposalId));
+    }
+  }
+
+  private void updateTable(String table) {
+    if (appendingTables.contains(table)) {
+      return;
+    }
+    List<Change> changes = listDroppingChanges(table);
+    List<String> reasons =
+        term.getState().getChanges().listUnfinishedChanges(table).stream()
+            .map(Change::getPauseReason)
+            .filter(reason -> !reason.isEmpty())
+            .toList();
+    List<String> ownReasons =
+        reasons.stream().filter(reason -> reason.startsWith(REASON_PREFIX)).toList();
+    if (ownReasons.isEmpty()
+        && changes.stream().noneMatch(change -> holdsByChangeId.containsKey(change.getId()))) {
+      return;
+    }
+    Set<String> resolvedReasons = listResolvedReasons(table);
+    boolean isResolved = !ownReasons.isEmpty() && resolvedReasons.containsAll(ownReasons);
+    String nextReason = "";
+    for (Change change : changes) {
+      Hold hold = getHold(change);
+      if (change.getPauseReason().isEmpty() && !hold.observedReason.isEmpty()) {
+        hold.acceptedReasons.add(hold.observedReason);
+        hold.pendingReasons.remove(hold.observedReason);
+      }
+      if (ownReasons.contains(change.getPauseReason())) {
+        hold.pendingReasons.add(change.getPauseReason());
+      }
+      // The end of another halt of the table ends this one too.
+      hold.observedReason =
+          !isResolved && ownReasons.equals(reasons) ? change.getPauseReason() : "";
+      hold.pendingReasons.removeAll(resolvedReasons);
+      if (change.getPauseReason().isEmpty() && !hold.pendingReasons.isEmpty()) {
+        nextReason = hold.pendingReasons.iterator().next();
+      }
+    }
+    if (isResolved) {
+      appendCommand(
+          table,
+          AdminCommand.newBuilder()
+              .setResume(ResumeChange.newBuilder().setFormat(table).setOnlyHalt(true)));
+    } else if (!nextReason.isEmpty()) {
+      appendCommand(
+          table,
+          AdminCommand.newBuilder()
+              .setPause(
+                  PauseChange.newBuilder()
+                      .setFormat(table)
+                      .setReason(nextReason)
+                      .setHaltCause(HaltCause.OLD_COLUMNS_IN_USE)));
+    }
+  }
+
+  private Hold getHold(Change change) {
+    return holdsByChangeId.computeIfAbsent(change.getId(), unused -> new Hold());
   }
 
   /** Returns the reason of each running service whose processes all declare {@code table}. */
@@ -104,22 +160,6 @@ final class UndeclaredTableMonitor {
         .filter(Map.Entry::getValue)
         .map(entry -> formatReason(entry.getKey(), table))
         .collect(Collectors.toSet());
-  }
-
-  private void pauseChanges(Report report) {
-    for (String table : report.tables()) {
-      if (listDroppingChanges(table).stream()
-          .anyMatch(change -> change.getPauseReason().isEmpty())) {
-        appendCommand(
-            table,
-            AdminCommand.newBuilder()
-                .setPause(
-                    PauseChange.newBuilder()
-                        .setFormat(table)
-                        .setReason(formatReason(report.service(), table))
-                        .setHaltCause(HaltCause.OLD_COLUMNS_IN_USE)));
-      }
-    }
   }
 
   /** Returns the changes of {@code table} whose contract is still to come, and drops a column. */
@@ -143,15 +183,25 @@ final class UndeclaredTableMonitor {
 
   private static String formatReason(String service, String table) {
     return REASON_PREFIX
-        + "service=%s uses without declaring it; deploy that service with SqlTable=%s, or resume if it no longer uses the table"
+        + "service=%s uses without declaring it; deploy that service with SqlTable=%s, or resume if it needs none of those columns"
             .formatted(service, table);
   }
 
   private void appendCommand(String table, AdminCommand.Builder command) {
-    if (appendingTables.add(table)) {
-      term.appendCommand(
-              LogCommand.newBuilder().setAdmin(command.setOperator(AuditLog.COORDINATOR_ACTOR)))
-          .whenCompleteAsync((result, error) -> appendingTables.remove(table), term);
-    }
+    appendingTables.add(table);
+    term.appendCommand(
+            LogCommand.newBuilder().setAdmin(command.setOperator(AuditLog.COORDINATOR_ACTOR)))
+        .whenCompleteAsync(
+            (result, error) -> {
+              appendingTables.remove(table);
+              // An operator can resume before the next tick.
+              if (error == null
+                  && listDroppingChanges(table).stream()
+                      .noneMatch(change -> change.getPauseReason().isEmpty())
+                  && command.hasPause()) {
+                updateTable(table);
+              }
+            },
+            term);
   }
 }
