@@ -38,7 +38,7 @@ record ClusterBinding(LogEncoding encoding, FleetStepProgress steps, AuditLog au
         for (String nodeId : replicaMap.getReplacedAddressesMap().keySet()) {
           replicaMap.putAddressGenerations(nodeId, replicaMap.getGeneration());
         }
-        replicaMap.clearReplacedAddresses().clearSealed();
+        replicaMap.clearReplacedAddresses().clearSealed().clearReplacedNodeId();
         steps.abandonReplacement();
       }
     }

@@ -96,6 +96,7 @@ record RecoveryCommands(
       state
           .getCacheReplicaMapBuilder()
           .setSealed(false)
+          .clearReplacedNodeId()
           .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
     }
     moveReplacedCacheNodes(state, recovery.getCacheAddressesMap());
@@ -138,7 +139,8 @@ record RecoveryCommands(
                     .setGeneration(generation)
                     .putReplacedAddresses(nodeId, address)
                     .putAddressGenerations(nodeId, generation)
-                    .clearSealed();
+                    .clearSealed()
+                    .clearReplacedNodeId();
                 steps.abandonReplacement();
               }
             });
