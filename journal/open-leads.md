@@ -1,59 +1,47 @@
 # Leads without a case
 
-Independent testers (models) noted these from the code, or saw them once or twice. Some may have been fixed since.
+Independent testers (models) and the authors of fixes noted these from the code, or saw them once or twice.
 
 ## Values
 
-Seen in one process, with random histories:
-
-- An edit of an old field that `up` ignores only in this record (dollars while `onSale=false`), or of an order that `up` sorts away, is not seen by new code.
-- `up` defaults shipping to billing, new code writes a null shipping, and old code changes billing and sets shipping to the former billing. A migration and rollback lose that shipping. 0.2.0 does too.
-- With 17 lines, an edit of one reset the old build's discount in the others, which 0.2.0 kept. `MAX_SPLIT_FIELD_COUNT` is the probable cause.
-- Where 0.2.0 stored a new build's put beside a contradicting payload, the put's field reads otherwise after the upgrade.
-
-By the code:
-
-- A renamed list with a lookup from int to int, or two lookups in opposite directions with primitives, is still accepted without a key.
-- An empty value in a nested bean reads as null before the switch if a null field of the same record gets its initializer.
-- A job quarantines a row whose JSON has a default other than 0, false or empty that `NON_DEFAULT` omits.
 - The test kit accepts a first refinement in a layout file without `#refinements`; the coordinator refuses it.
-- Two stopped services that are both recorded with [1, 2] each refuse the other's [1, 3] until `retire`.
-- A worker's checksum omits a linked `--class-path` directory and the manifest's `Class-Path`.
+- A put that overrides a field in each of 3,000 list elements takes about 20 s.
+- A written notation stays in `phasegate_residuals` after the contract, and counts against no limit: 1.4 MB for a payload of 0.4 MB.
 
-Not tried: the test kit, `withMerge` on JSON, stored unknown Protobuf fields, written defaults with three live versions or mapped columns, and combined writes under faults.
+Not tried: stored unknown Protobuf fields in nested types, written defaults in mapped columns, and an order that `up` sorts away.
 
 ## Built-in stores
 
-- After `cache replace` at a new address, `ReplicaRecovery.recoverFromPeers` asks the file's address, so a restart in a coordinator outage may wait. With one replaced node, a restore moves it back to the file's address without a seal.
-- `checkNoPeerCopies` takes an answer after 700 ms for none, so `cache replace` proceeds while a slow replica copies.
-- The replay takes 1,000 pending invalidations per shard and second, oldest first, so a crashed writer's can wait long after a cache outage.
-- One client's unread large responses make a node drop those of other clients. A dropped `receive` can use an attempt other than the last.
-- A step that a slow table shard refuses after 8 s uses an attempt of a healthy message.
-- `RestoreMarker.isRestoredWithoutTrust` holds for the life of the process, so a later recovery can count as a full restore. `readFirstFenceEpoch` takes the first answer, which can be epoch 0 of an added store.
+- If only some table shards are recovered and the queue is restored afterwards, an intact shard still knows the messages as settled, so the lost steps do not run.
+- A second full restore of one backup gets the term count of the first. A process that survives both ignores the new link checks, and a surviving relay returns cached evidence.
+- A cache replacement that waits for `cache replace` still acknowledges fences to a coordinator that has the edited file.
+- A full restore to other addresses, while the original cache still runs, keeps a replaced address if the new node of that ID has not started yet.
+- A former cache node that keeps running stays a member with the same instance name, so a crash of its replacement would not exclude that node.
+- `EntryRepairer.canStore` does not reset `checkedWriteCount` when the peers differ, so an idle group may never repair that entry.
+- One client's unread large responses make a node drop those of other clients.
+- A table shard that accepts a step's fence and refuses its commit uses an attempt of a healthy message each time.
 - At the thread limit, if the monitor of `ApplicationPool` gets no thread either, a deferred worker waits for the next task.
+- Seen: 163 misses on a single cache node of 192 MB under overload. They are probably evictions, and were not traced.
 
-Not run: `HISTORY_EXPIRED`, corrupt snapshots, node budgets, and S1 to S3 at their sizes.
+Not run: `HISTORY_EXPIRED`, node-wide budgets, restores that lose writes behind relays, clock steps, and S1 to S3 at their sizes.
 
 ## PostgreSQL, Redis and column changes
 
-- Seen: for seconds after a crash, statements fail with `55000` ("the columns are not ready") instead of waiting up to 30 s.
-- Seen: during a change, `CREATE TEMP TABLE ... (LIKE products)` has the other version's `NOT NULL` column, so a load through it fails with `23502`.
-- Seen: `phasegate sql --timeout 5s` had not returned after 40 s while the synchronous standby was down.
-- An application's own pool with a multi-host URL keeps reconnecting to a former primary that is first. `loadBalanceHosts=true` may make `ServerSurvey` miss the new one.
-- A mapped column that both versions share gets the write version's value, so a change of unit within it changes what old queries read.
-- A tombstone that expires on a lagging Redis server starts no repair, so in an idle group a restart could lose the entry.
+- An application's pool with a multi-host URL that lacks `targetServerType=primary` keeps reconnecting to a former primary that is first.
+- The driver caches a host's status for 10 s, so `ServerSurvey` may skip a host that was just promoted, and a pool may fail an attempt.
+- Writers of one hot row win in random order (7 s at most with 16 processes), and writes in an application's transaction take no reservation.
+- An outer transaction of a manager that is not a bean takes the completion of an inner one of another database, whose after-commit enqueue would commit it early.
+- `INSERT INTO archive TABLE moved` in a function is not refused, nor is a dropped column of a domain over a `NOT NULL` domain.
+- A name that a contracted version dropped, and that a later one adds again, may lose `NOT NULL` in a temporary copy.
 
-Not run: a failover within 10 s of a standby's stop, the repair over tombstones, reattached partitions and restricted roles by a tester, the `DELETE` trigger after an upgrade in the middle of a change,
-Spring, PostgreSQL other than 15, and TLS to Redis.
+Not run: Spring under faults, PostgreSQL 16 and 17, and a rollback while an undeclared service holds the contract.
 
 ## Operator's tools
 
-- Seen: after `reconfigure` has shrunk the cache, the quarantined entries of a removed shard stay listed. A healthy consumer with follow-ups is listed under "Stale writers" at epoch 0.
-- Seen: `worker` leaves a Spring Boot jar's libraries in the temporary directory after SIGTERM. `plan` does not start if `PHASEGATE_JAVA_OPTIONS` selects a collector.
-- An evicted old build that is killed before it registers again does not restart the second check. `retire` and `remove format` ignore an evicted process that still runs.
-- A host with only cache nodes or relays does not record other hosts' added nodes, so `cluster reconfigure` may bootstrap a lost one there as a new voter.
-- Every later `apply` of a service cancels a promotion, so with frequent releases and a long check `promote` may never last.
-- `start --to 3 --hold X` also holds an applied version 2, which `promote --to 3` does not release.
-- `residuals list` omits written defaults. On PostgreSQL a purge probably fires the application's triggers.
+- An `UPDATE` of an unmapped column can move an unconvertible PostgreSQL row behind the check's scan.
+- `residuals purge`, `remove messages` and `plan --all` scan PostgreSQL by `ctid`, so a table rewrite may hide records from them.
+- A revert removes the failed check, so `apply` accepts the same build again. Its change still waits for a new check once a worker runs.
+- `can-deploy` waits until its timeout while the last worker is connected but takes no lease.
+- A hook command that times out leaves its children running, and `hookUrl` has no deadline for headers that arrive slowly.
 
-Not run: probes and hooks, a purge over a staged copy, and partitions during `cache replace`.
+Not run: `hookUrl`, the Kubernetes hook, and probes across network namespaces.

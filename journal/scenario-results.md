@@ -70,6 +70,18 @@ One run each, unchanged, with seed 1. None had a quiet machine. The first four h
 | `redis-groups` | **Fails** with 8 timeouts, which led to [a fix](bug-cache-backlog-after-step.md), and too few stale writes |
 | `release-week` | No violation or error. **Fails:** a revert took 2.4 s, against 1 |
 
+## Runs of d338818d
+
+One run each, unchanged, with seed 1.
+
+| Scenario | Machine | Result |
+|---|---|---|
+| `membership-churn` | Idle | Passed with no error. It uses about 22 cores, which explains the failure on 10 |
+| `redis-groups` | Idle | Passed; 0 of 59,668 stale writes accepted |
+| `barrier-latency-19700` | Idle | **Stopped** 60 s into its first change, which had not advanced. The load average was over 60, sessions timed out and reconnected, and the leader ran out of file descriptors. Their polls then [overloaded the table](bug-outage-polls-overload-table.md) |
+| `rollback`, `chained-changes` | 8 cores, with a shared disk | Passed |
+| `old-backlog` | The same | No violation or error. **Fails:** the adaptive budget converted 19.6 of 30 million messages in the 15 minutes that the scenario allows |
+
 ## Earlier runs
 
 These were on commits from aa99e2c to a50802e, at load averages of 45 to 200.
