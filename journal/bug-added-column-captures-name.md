@@ -1,6 +1,6 @@
 # An added column captured another name
 
-Found by an independent tester (a model), area clients. Cases: `new-column-captures-parameter`, `new-column-makes-join-ambiguous`.
+Found by an independent tester (a model), area clients. Cases: `new-column-captures-parameter`; `new-column-makes-join-ambiguous` is still open.
 
 **How it showed.** After `title` was renamed to `name`, a function's `WHERE title = name` matched every row. An old build's join failed with `42702`.
 
@@ -8,18 +8,20 @@ Found by an independent tester (a model), area clients. Cases: `new-column-captu
 
 **Fix.** `NameCaptures` refuses a change while a function's statement reads the table and has the unqualified name, or a `NATURAL` join.
 
-The planner cannot see the application's own statements, but the wrapper can. If a statement has the unqualified name of another version's column, and another relation or an alias in it has that name,
-`HiddenColumnNames` replaces the table in `FROM` by a subquery of the build's columns. That text is valid before the columns exist and after they are dropped.
+The application's own statements stay exposed. The planner cannot see them, and PostgreSQL cannot hide a column from some sessions.
+
+**Failed attempt** (80d7c507). If a statement had the unqualified name of another version's column, and another relation or an alias in it had that name, the wrapper replaced the table in `FROM`
+by a subquery of the build's columns. That corrected joins and subqueries in every stage. But without the server's name resolution it also rewrote statements whose name was never captured, and a tester (a model) broke those:
+
+- `*` had fewer columns than a copy of the table, so `INSERT ... SELECT *` stored shifted values (`projection-shifts-select-star`).
+- A subquery has no primary key, so forms of `GROUP BY` that the check missed failed with `42803` (`rewrite-fails-healthy-sql`).
+- That check took quadratic time (`projection-check-is-quadratic`).
+
+Each was repaired by a further exception, but every construct that the wrapper misjudges damages a correct statement, so the rewrite was removed. It never covered the target of a write, or a statement prepared before the change.
 
 **Rejected.** One view for each version breaks qualified table names, `COPY` and `ON CONFLICT ON CONSTRAINT`. Refusing a name that a related table has would refuse `name` in most schemas.
-Column aliases (`items AS items(id, title, hidden)`) keep the key and the system columns, but are positional: after a contract or a rollback they would rename the wrong columns.
+Column aliases (`items AS items(id, title, hidden)`) are positional: after a contract or a rollback they would rename the wrong columns.
 
-**What stays.** The target of a write cannot be a subquery, and a subquery has no key for `GROUP BY`, no row type and no system columns. Such statements are left unchanged, as is the text of a
-`PreparedStatement` from before the change. Qualifying the name instead would need the server's name resolution in the client.
+**Cost.** Such a function must qualify the name first, or have the exempting comment.
 
-**Regression.** The first version also replaced a table under `*`, which then had fewer columns than a copy of the table or its `RETURNING *`. A tester (a model) showed an `INSERT ... SELECT *` that stored
-shifted values (`projection-shifts-select-star`). A statement with such an asterisk is now left unchanged. The search for a key after `GROUP BY` took quadratic time (`projection-check-is-quadratic`), and is now linear.
-
-**Cost.** Such a function must qualify the name first, or have the exempting comment. Preparing such a statement costs two queries during the change.
-
-**Tests.** `ColumnTriggerTest.refusesFunctionWhoseNameAddedColumnWouldCapture`, and `BuildStatementsTest`, whose expected failures show what stays.
+**Tests.** `ColumnTriggerTest.refusesFunctionWhoseNameAddedColumnWouldCapture`. Expected failures: `joinsTableThatHasNameOfAddedColumn` and `readsOuterColumnThatHasNameOfAddedColumn` of `BuildStatementsTest`.

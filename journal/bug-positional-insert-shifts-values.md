@@ -12,7 +12,7 @@ If the statement reaches a replaced column that is not the last, it is refused: 
 **What stays.** The text does not show the number of values of `SELECT *`, which is right as it is when its source is the table or a copy of it. A second tester (a model) found the shift also in a `DO` block, after DDL in the same string, and through a `LIKE` copy (`positional-insert-variants`). The wrapper does not parse
 the first, cannot resolve the names of the second in advance, and has no record of the third's origin. No further attempt was made. A `COPY` of a client without the library has every column.
 
-**Regression.** The list ignored `phasegate.versions`, and so shifted the values of a statement that had set an older version (`positional-insert-ignores-set-version`). The setting is now read when the statement is prepared.
+**Regression.** The list ignored `phasegate.versions`, and so shifted the values of a statement that had set an older version (`positional-insert-ignores-set-version`). The setting is now read when the statement is prepared. Its query also took the snapshot before a `SET TRANSACTION` in the same string, so the statements after one get no list.
 
 **Cost.** Two queries to prepare an `INSERT` without a column list, while one of the build's tables has a dropped column.
 

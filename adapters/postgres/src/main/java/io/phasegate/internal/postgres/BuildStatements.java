@@ -46,13 +46,8 @@ final class BuildStatements {
         return new TaggedSql(comment + replacement.get(), Set.of(Property.MAY_WRITE));
       }
     }
-    String text = hiddenColumns.projectSources(sql, statements, connection, state.get(), versions);
-    List<InsertColumnList.Insert> inserts =
-        InsertColumnList.listInserts(
-            text,
-            text.equals(sql)
-                ? statements
-                : SqlLexer.splitStatements(text, standardConformingStrings));
+    String text = sql;
+    List<InsertColumnList.Insert> inserts = InsertColumnList.listInserts(sql, statements);
     // The string itself can set another version.
     if (!inserts.isEmpty()
         && !sql.contains("phasegate.versions")

@@ -23,6 +23,8 @@ import org.postgresql.core.BaseConnection;
 final class InsertColumnList {
   private static final String WRONG_VERSION = "PG011";
   private static final Set<String> SCHEMA_COMMANDS = Set.of("CREATE", "ALTER", "DROP");
+  private static final Set<String> ENDING_SETTINGS =
+      Set.of("SEARCH_PATH", "TRANSACTION", "TRANSACTION_ISOLATION");
   private static final Set<String> SELECT_LIST_ENDS =
       Set.of(
           "FROM WHERE GROUP HAVING WINDOW ORDER LIMIT OFFSET FETCH UNION INTERSECT EXCEPT ON RETURNING"
@@ -54,11 +56,12 @@ final class InsertColumnList {
     List<Insert> inserts = new ArrayList<>();
     for (LexedStatement statement : statements) {
       List<Token> tokens = statement.tokens();
-      // The names of the later statements may denote other tables than they do now.
+      // The names of the later statements may denote other tables than they do now, and no query
+      // may precede SET TRANSACTION.
       String command = tokens.get(0).text();
       if (SCHEMA_COMMANDS.contains(command)
           || (command.equals("SET")
-              && tokens.stream().anyMatch(token -> token.text().equals("SEARCH_PATH")))) {
+              && tokens.stream().anyMatch(token -> ENDING_SETTINGS.contains(token.text())))) {
         break;
       }
       if (tokens.stream().noneMatch(token -> token.text().equals("INSERT"))) {

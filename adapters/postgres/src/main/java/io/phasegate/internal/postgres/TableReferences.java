@@ -22,9 +22,8 @@ final class TableReferences {
    * The name that the tokens from {@code firstIndex} to {@code lastIndex} form.
    *
    * @param schema empty if the name is not qualified
-   * @param isSource whether it is an item of a FROM clause, and not the target of a write
    */
-  record Reference(String schema, String table, int firstIndex, int lastIndex, boolean isSource) {
+  record Reference(String schema, String table, int firstIndex, int lastIndex) {
     /** Returns the argument of to_regclass. */
     String formatNameLiteral() {
       return SqlNames.quoteLiteral(
@@ -125,8 +124,7 @@ final class TableReferences {
               lastIndex == firstIndex ? "" : SqlLexer.readName(sql, tokens.get(lastIndex - 2)),
               SqlLexer.readName(sql, tokens.get(lastIndex)),
               firstIndex,
-              lastIndex,
-              isSource));
+              lastIndex));
     }
   }
 }

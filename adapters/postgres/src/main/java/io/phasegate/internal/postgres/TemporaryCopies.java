@@ -20,13 +20,14 @@ final class TemporaryCopies {
   private static final String BLOCK_TEMPLATE =
       """
       DECLARE
-        table_id regclass;
+        table_id regclass := to_regclass(%2$s);
         action text;
       BEGIN
-        EXECUTE %s;
-        table_id := to_regclass(%s);
+        EXECUTE %1$s;
+        IF table_id IS NOT NULL THEN RETURN; END IF;
+        table_id := to_regclass(%2$s);
         FOR action IN WITH hidden AS (
-            SELECT attname, attnum FROM pg_attribute WHERE attrelid = table_id AND attname IN (%s) AND attidentity = ''
+            SELECT attname, attnum FROM pg_attribute WHERE attrelid = table_id AND attname IN (%3$s) AND attidentity = ''
               AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisprimary AND attnum = ANY(indkey)))
           SELECT format('ALTER %%I DROP NOT NULL', attname) FROM hidden
           UNION SELECT format('DROP CONSTRAINT %%I', conname) FROM hidden
@@ -47,7 +48,10 @@ final class TemporaryCopies {
    */
   static Optional<String> findReplacement(
       String sql, List<Token> tokens, BiFunction<String, String, Set<String>> getHiddenNames) {
-    if (!tokens.get(0).text().equals("CREATE")) {
+    // The driver replaces no escape inside the block.
+    if (!tokens.get(0).text().equals("CREATE")
+        || tokens.stream()
+            .anyMatch(token -> token.text().equals("?") || token.text().equals("{"))) {
       return Optional.empty();
     }
     int nameIndex = 1;

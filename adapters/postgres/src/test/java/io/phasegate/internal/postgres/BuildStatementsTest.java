@@ -7,7 +7,6 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,45 +16,6 @@ import org.postgresql.core.BaseConnection;
 
 /** A build's SQL has the same result while a table also has the columns of another version. */
 class BuildStatementsTest extends SqlTableFixture {
-  private static final String JOIN = "SELECT name FROM items JOIN sellers USING (id)";
-
-  private static final List<String> OLD_STATEMENTS =
-      List.of(
-          JOIN,
-          "SELECT name FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = name)",
-          "SELECT (SELECT count(*) FROM public.items AS i WHERE i.brand = \"name\") FROM sellers",
-          "SELECT NAME || items.title FROM sellers, ONLY \"items\" WHERE items.id = sellers.id",
-          "SELECT name FROM (items i LEFT JOIN sellers s ON s.id = i.id) ORDER BY i.id",
-          "SELECT name FROM sellers s JOIN items a ON a.id = s.id JOIN items b ON b.id <> a.id",
-          "SELECT title FROM items NATURAL JOIN sellers",
-          "SELECT length(title) AS name FROM items GROUP BY name",
-          "SELECT name || count(*) FROM items i JOIN sellers s ON s.id = i.id GROUP BY name",
-          "SELECT name FROM items, (VALUES ('x')) AS names (name)",
-          "WITH s AS (SELECT id, name FROM sellers) SELECT name FROM s JOIN items USING (id)",
-          "SELECT name, items.title FROM items JOIN sellers USING (id) FOR UPDATE OF items",
-          "UPDATE sellers SET id = id WHERE name IN (SELECT brand FROM items WHERE brand = name) RETURNING name",
-          "UPDATE sellers s SET id = i.id FROM items i WHERE i.id = s.id RETURNING name",
-          "DELETE FROM sellers USING items WHERE brand = name AND false RETURNING name",
-          JOIN + "; " + JOIN,
-          "SELECT name FROM sellers WHERE EXISTS (SELECT * FROM items WHERE brand = name AND id * 2 = 2)",
-          // A subquery cannot replace the table in these, and their name is not captured.
-          "SELECT title AS name FROM items GROUP BY id ORDER BY name",
-          "SELECT title AS name, id FROM items GROUP BY 2 ORDER BY name",
-          "SELECT title AS name, id AS k FROM items GROUP BY k ORDER BY name",
-          "SELECT title AS name, (id) k FROM items GROUP BY (k, brand) ORDER BY name",
-          "SELECT title AS name, id FROM items GROUP BY DISTINCT 2 ORDER BY name",
-          "WITH changed AS (UPDATE items SET id = id RETURNING *) SELECT * FROM changed UNION ALL SELECT * FROM items WHERE id IN (SELECT id FROM sellers WHERE name = 'Ann') ORDER BY 1",
-          "SELECT count(ctid) AS name FROM items ORDER BY name",
-          "SELECT describe(i) AS name FROM items i ORDER BY name",
-          "SELECT describe(i.*) AS name FROM items i ORDER BY name",
-          "SELECT i.describe AS name FROM items i ORDER BY name",
-          "SELECT public.items.title AS name FROM public.items ORDER BY name",
-          "SELECT b AS name FROM items i (a, b) ORDER BY name",
-          "SELECT title AS name FROM ONLY (items) ORDER BY name",
-          "SELECT title AS name FROM items TABLESAMPLE SYSTEM (100) ORDER BY name",
-          "WITH items AS (SELECT * FROM sellers) SELECT name FROM items",
-          "SELECT name FROM sellers, extract(year FROM now()) items WHERE 1 IS DISTINCT FROM items");
-
   private FleetState state = FleetState.getDefaultInstance();
   private final BuildStatements statements = new BuildStatements(() -> state);
 
@@ -65,8 +25,7 @@ class BuildStatementsTest extends SqlTableFixture {
         """
         CREATE TABLE items (id int PRIMARY KEY, title text NOT NULL CHECK (title <> ''), brand text);
         INSERT INTO items VALUES (1, 'a', 'Ann'), (2, 'b', 'Bob');
-        CREATE TABLE sellers AS SELECT 1 id, 'Ann' AS name;
-        CREATE FUNCTION describe(item items) RETURNS text LANGUAGE sql AS 'SELECT item.brand'
+        CREATE TABLE sellers AS SELECT 1 id, 'Ann' AS name
         """);
   }
 
@@ -102,68 +61,30 @@ class BuildStatementsTest extends SqlTableFixture {
     return result;
   }
 
-  private List<String> runOldStatements() throws SQLException {
-    List<String> results = new ArrayList<>();
-    for (String sql : OLD_STATEMENTS) {
-      results.add(sql + " returns " + runAs(1, sql));
-    }
-    return results;
-  }
-
   @Test
-  void keepsResultsOfOldBuildInEachStage() throws Exception {
-    List<String> expected = runOldStatements();
-    startChange(columns -> columns.renameColumn("title", "name"));
-    adoptState();
-    assertThat(runOldStatements()).isEqualTo(expected);
-    advanceUntil("converting rows"::equals);
-    assertThat(runOldStatements()).isEqualTo(expected);
-    finishChange();
-    adoptState();
-    assertThat(runOldStatements()).isEqualTo(expected);
-    rollBackAllChanges();
-    assertThat(runOldStatements()).isEqualTo(expected);
-  }
-
-  @Test
-  void hidesDroppedColumnFromNewBuildUntilItIsGone() throws Exception {
-    executeSql("CREATE TABLE posts AS SELECT 1 id, 'post' title");
+  void keepsStatementsThatItCannotAdapt() throws Exception {
     renameTitle();
-    String query = "SELECT title || name FROM items JOIN posts USING (id)";
-    assertThat(runAs(2, query)).containsExactly("posta");
-    fenceOldestVersion();
-    adoptState();
-    assertThat(runAs(2, query)).containsExactly("posta");
-    advanceUntilIdle();
-    assertThat(runAs(2, query)).containsExactly("posta");
+    assertThat(
+            runAs(
+                2,
+                "CREATE TEMP TABLE staged (LIKE items)",
+                "ALTER TABLE staged ALTER title SET NOT NULL",
+                "CREATE TEMP TABLE IF NOT EXISTS staged (LIKE items)",
+                "SELECT attnotnull FROM pg_attribute WHERE attrelid = 'staged'::regclass AND attname = 'title'"))
+        .containsExactly("t");
     try (Connection connection = POSTGRES.database.openConnection()) {
-      assertThat(adaptSql(connection, 2, query)).endsWith(query);
-    }
-  }
-
-  @Test
-  void keepsExistingColumnThatRefusedChangeWouldAdd() throws Exception {
-    executeSql("ALTER TABLE sellers ADD brand text");
-    startChange(columns -> columns.addColumn("brand", "text", "title"));
-    adoptState();
-    assertThat(runAs(1, "SELECT (SELECT brand FROM items WHERE id = 2) FROM sellers"))
-        .containsExactly("Bob");
-  }
-
-  @Test
-  void readsOtherVersionsColumnIfNothingElseHasItsName() throws Exception {
-    executeSql("CREATE TABLE offers AS SELECT 1 id");
-    renameTitle();
-    assertThat(runAs(1, "SELECT name FROM items JOIN offers USING (id)")).containsExactly("a");
-  }
-
-  @Test
-  void locksRowsOfProjectedTable() throws Exception {
-    renameTitle();
-    try (Connection connection = POSTGRES.database.beginTransaction("READ COMMITTED", "SELECT 1")) {
-      TestDatabase.executeSql(connection, adaptSql(connection, 1, JOIN + " FOR UPDATE"));
-      assertThatThrownBy(() -> executeSql("SELECT FROM items WHERE id = 1 FOR UPDATE NOWAIT"))
-          .hasMessageContaining("could not obtain lock");
+      connection.setAutoCommit(false);
+      TestDatabase.executeSql(connection, "SET LOCAL statement_timeout = '1min'");
+      TestDatabase.executeSql(
+          connection,
+          adaptSql(
+              connection,
+              2,
+              "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO sellers VALUES (2)"));
+      assertThat(TestDatabase.executeSql(connection, "SHOW transaction_isolation"))
+          .containsExactly("serializable");
+      String escaped = "CREATE TEMP TABLE checked (LIKE items, data jsonb CHECK (data ?? 'a'))";
+      assertThat(adaptSql(connection, 2, escaped)).endsWith(escaped);
     }
   }
 
@@ -235,14 +156,6 @@ class BuildStatementsTest extends SqlTableFixture {
                   "SELECT (brand, name) FROM staged"))
           .containsExactly("(Ann,a)");
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "a subquery would narrow it", withExceptions = SQLException.class)
-  void selectsAsteriskInJoinWithNameOfAddedColumn() throws Exception {
-    renameTitle();
-    assertThat(runAs(1, "SELECT name, items.* FROM items JOIN sellers USING (id)"))
-        .containsExactly("Ann");
   }
 
   @Test
@@ -327,27 +240,21 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "no subquery can replace a target", withExceptions = SQLException.class)
-  void updatesTableFromOneThatHasNameOfAddedColumn() throws Exception {
+  @ExpectedToFail(value = "every build sees the added column", withExceptions = SQLException.class)
+  void joinsTableThatHasNameOfAddedColumn() throws Exception {
     renameTitle();
-    assertThat(runAs(1, "UPDATE items SET brand = name FROM sellers RETURNING brand"))
-        .containsExactly("Ann", "Ann");
+    assertThat(runAs(1, "SELECT name FROM items JOIN sellers USING (id)")).containsExactly("Ann");
   }
 
   @Test
-  @ExpectedToFail(value = "a subquery has no primary key", withExceptions = SQLException.class)
-  void groupsByKeyInJoinWithNameOfAddedColumn() throws Exception {
+  @ExpectedToFail(
+      value = "every build sees the added column",
+      withExceptions = AssertionError.class)
+  void readsOuterColumnThatHasNameOfAddedColumn() throws Exception {
     renameTitle();
-    assertThat(runAs(1, JOIN + " GROUP BY items.id, name")).containsExactly("Ann");
-  }
-
-  @Test
-  @ExpectedToFail(value = "its text is fixed", withExceptions = AssertionError.class)
-  void keepsResultOfSubqueryThatWasPreparedBeforeChange() throws Exception {
-    try (Connection connection = POSTGRES.database.openConnection()) {
-      String text = adaptSql(connection, 1, OLD_STATEMENTS.get(1));
-      renameTitle();
-      assertThat(TestDatabase.executeSql(connection, text)).containsExactly("Ann");
-    }
+    assertThat(
+            runAs(
+                1, "SELECT name FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = name)"))
+        .containsExactly("Ann");
   }
 }
