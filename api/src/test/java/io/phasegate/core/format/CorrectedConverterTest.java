@@ -163,6 +163,19 @@ class CorrectedConverterTest {
 
   @Test
   void keepsWrittenDefaultInAListThatHasOnlyAMergeFunction() {
+    checkWrittenDefaultOfMergedList("lamp");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an element without a key is known only by its values",
+      withExceptions = AssertionError.class)
+  void keepsWrittenDefaultOfAnEditedElementInAListThatHasOnlyAMergeFunction() {
+    checkWrittenDefaultOfMergedList("Lamp");
+  }
+
+  /** The merge function takes {@code editedSku} for the written one if only its case differs. */
+  private static void checkWrittenDefaultOfMergedList(String editedSku) {
     record OldBasket(String owner, List<String> skus) {}
     record Entry(String sku, String currency) {}
     record Basket(String owner, List<Entry> entries) {}
@@ -185,7 +198,9 @@ class CorrectedConverterTest {
                                     converted.entries(),
                                     entry ->
                                         previous.entries().stream()
-                                            .filter(earlier -> earlier.sku().equals(entry.sku()))
+                                            .filter(
+                                                earlier ->
+                                                    earlier.sku().equalsIgnoreCase(entry.sku()))
                                             .findFirst()
                                             .orElse(entry)))),
                 Converter.of(
@@ -195,11 +210,11 @@ class CorrectedConverterTest {
     Basket written = new Basket("Ann", List.of(new Entry("lamp", "USD")));
     Envelope stored = createBuild.apply("USD").encode(written, States.ONLY_V1, null);
     Envelope edited =
-        oldBuild.encode(new OldBasket("Bo", List.of("desk", "lamp")), States.ONLY_V1, stored);
+        oldBuild.encode(new OldBasket("Bo", List.of("desk", editedSku)), States.ONLY_V1, stored);
 
     assertThat(createBuild.apply("EUR").decode(stored)).isEqualTo(written);
     assertThat(createBuild.apply("EUR").decode(edited).entries())
-        .containsExactly(new Entry("desk", "EUR"), new Entry("lamp", "USD"));
+        .containsExactly(new Entry("desk", "EUR"), new Entry(editedSku, "USD"));
   }
 
   @Test

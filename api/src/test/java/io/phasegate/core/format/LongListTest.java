@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The merge gives an element of a long list the result that it has in a short one. */
 class LongListTest {
@@ -95,6 +96,18 @@ class LongListTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 60})
   void keepsOneDemotionAmongFlagsThatOtherEditsReveal(int size) {
+    checkOneDemotionAmongRevealedFlags(size);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only some paths of a long list are probed",
+      withExceptions = AssertionError.class)
+  void keepsOneDemotionAmongHundredsOfRevealedFlags() {
+    checkOneDemotionAmongRevealedFlags(600);
+  }
+
+  private static void checkOneDemotionAmongRevealedFlags(int size) {
     enum Role {
       USER,
       EDITOR,

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
 import java.math.BigDecimal;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A row of release 0.2.0 has its column's notation in place of the written one, which is no edit.
@@ -73,6 +75,19 @@ class StoredNotationTest {
 
   @Test
   void paddedDerivedFieldFollowsItsSourceAfterARollback() {
+    assertThat(readFeeAfterRollbackAndEdit(UnaryOperator.identity())).isEqualByComparingTo("15");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.2.0 did not mark derived fields",
+      withExceptions = AssertionError.class)
+  void paddedDerivedFieldOfAReleasedRowFollowsItsSourceAfterARollback() {
+    assertThat(readFeeAfterRollbackAndEdit(row -> row.toBuilder().clearDerivation().build()))
+        .isEqualByComparingTo("15");
+  }
+
+  private static BigDecimal readFeeAfterRollbackAndEdit(UnaryOperator<Envelope> toStoredRow) {
     record OldOrder(int quantity) {}
     record Order(int quantity, BigDecimal fee) {}
     Upgrade<OldOrder, Order> upgrade =
@@ -86,11 +101,13 @@ class StoredNotationTest {
         format.convert(
             upgrade.oldBuild().encode(new OldOrder(1), States.ONLY_V1, null), States.SWITCHED);
     Envelope rolledBack =
-        format.convert(replacePayload(migrated, "{\"quantity\":1,\"fee\":5.00}"), States.EXPANDED);
+        format.convert(
+            replacePayload(toStoredRow.apply(migrated), "{\"quantity\":1,\"fee\":5.00}"),
+            States.EXPANDED);
 
     Envelope edited = upgrade.oldBuild().encode(new OldOrder(3), States.ONLY_V1, rolledBack);
 
-    assertThat(format.decode(edited).fee()).isEqualByComparingTo("15");
+    return format.decode(edited).fee();
   }
 
   @ParameterizedTest
