@@ -4,7 +4,7 @@ An independent tester (a model) read it from the code; the test reproduces it.
 
 **Cause.** A step whose read failed recorded no shard, so each redelivery ran the handler again and used an attempt.
 
-**Fix.** A step that ends with `UNAVAILABLE`, `TIMEOUT` or `OVERLOADED` lists its shard in the settlement. The next delivery must fence that shard first, which uses no attempt.
+**Fix.** A step that ends with `UNAVAILABLE`, `TIMEOUT`, `OVERLOADED` or `NOT_LEADER` lists its shard in the settlement. The last was missing at first, as another independent tester (a model) showed. The next delivery must fence that shard first, which uses no attempt.
 
 **Rejected.** Counting no such failure at all: a message that always times out would never become a dead letter. So the first failure counts, as does each one on a shard that accepts the fence and refuses the commit.
 
@@ -12,4 +12,4 @@ An independent tester (a model) read it from the code; the test reproduces it.
 
 **Cost.** One more write for the redelivery after such a failure.
 
-**Test.** `QueueConsumerTest.longOutageOfTableUsesOneAttempt`.
+**Test.** `QueueConsumerTest.longOutageOfTableUsesOneAttempt` and `lostQuorumOfTableUsesOneAttempt`.

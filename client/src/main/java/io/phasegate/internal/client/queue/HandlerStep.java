@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class HandlerStep<R> {
 
   private static final Set<ErrorCode> SHARD_ERROR_CODES =
-      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT, ErrorCode.OVERLOADED);
+      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT, ErrorCode.OVERLOADED, ErrorCode.NOT_LEADER);
 
   private final QueueClient client;
   private final OperationRunner runner;

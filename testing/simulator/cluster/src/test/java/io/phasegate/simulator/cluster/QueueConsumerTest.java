@@ -239,6 +239,26 @@ class QueueConsumerTest extends QueueFixture {
     assertThat(simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10))).hasSize(1);
   }
 
+  /** The remaining node refuses each call with NOT_LEADER. */
+  @Test
+  void lostQuorumOfTableUsesOneAttempt() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    List<SimulatedNode> lostNodes = List.of(cluster.getNode("table-2"), cluster.getNode("table-3"));
+    lostNodes.forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(10));
+    worker.payments.consumeAsync(
+        OPTIONS.withMaxAttempts(2),
+        message ->
+            message.runOnceAsync(
+                "alice", transaction -> worker.addToBalance(transaction, "alice", 1)));
+    simulation.runFor(Duration.ofMinutes(3));
+
+    lostNodes.forEach(SimulatedNode::restart);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+
+    assertThat(worker.getBalance("alice")).isOne();
+  }
+
   @Test
   void longOutageOfTableUsesOneAttempt() {
     worker.enqueuePayments(List.of(PAYMENT));
