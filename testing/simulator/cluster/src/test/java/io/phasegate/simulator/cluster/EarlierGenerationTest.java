@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a process remembers of a lost state has no effect after the recovery. */
 class EarlierGenerationTest extends RecoveryFixture {
@@ -159,6 +160,50 @@ class EarlierGenerationTest extends RecoveryFixture {
 
     assertThat(worker.getBalance("first")).isEqualTo(messageCount);
     assertThat(worker.getBalance("second")).isEqualTo(messageCount);
+  }
+
+  @Test
+  void deliversFollowUpOfBackupWhoseQueueIsRestoredFirst() {
+    assertThat(countFollowUpsAfterRestores(List.of("queue", "table"))).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("The restored table relays its outbox to the queue that is then replaced")
+  void deliversFollowUpOfBackupWhoseTableIsRestoredFirst() {
+    assertThat(countFollowUpsAfterRestores(List.of("table", "queue"))).isOne();
+  }
+
+  /** Restores {@code groups} in order, from a backup whose table has one follow-up to relay. */
+  private long countFollowUpsAfterRestores(List<String> groups) {
+    worker.enqueuePayments(List.of(PAYMENT));
+    CompletableFuture<Message<Payment>> delivered = new CompletableFuture<>();
+    worker.payments.consumeAsync(
+        OPTIONS,
+        message -> {
+          delivered.complete(message);
+          return new CompletableFuture<>();
+        });
+    Message<Payment> message = simulation.awaitResult(delivered);
+    SimulatedDisk queueImage = createImage("queue");
+    List<SimulatedNode> queueNodes =
+        cluster.getNodes().stream().filter(node -> node.getId().startsWith("queue")).toList();
+    queueNodes.forEach(node -> node.getProcess().pause());
+    message.runOnceAsync(
+        "alice",
+        transaction -> {
+          transaction.enqueue(worker.receipts, PAYMENT);
+          return CompletableFuture.allOf();
+        });
+    Map<String, SimulatedDisk> images = Map.of("table", createImage("table"), "queue", queueImage);
+    worker.process.kill();
+    queueNodes.forEach(node -> node.getProcess().resume());
+    waitUntil(() -> countPendingMessages("receipts") == 1);
+
+    for (String group : groups) {
+      recoverFromImage(group, images.get(group));
+      simulation.runFor(Duration.ofSeconds(30));
+    }
+    return countPendingMessages("receipts");
   }
 
   @Test
