@@ -85,6 +85,18 @@ final class Inbox {
                 id.getSource(), id.getSequence(), request.getDeliveryCount())));
   }
 
+  /** Returns whether {@link #MARKER_CONDITION} would fail for {@code request} now. */
+  static boolean isMarkerRefused(Pipeline pipeline, CommitRequest request) throws SQLException {
+    InboxMarkerId id = request.getMarker().getId();
+    Sql query =
+        Sql.of(
+            "SELECT EXISTS (SELECT FROM phasegate.markers WHERE (source, sequence, step) = ($1)) OR $2",
+            bindId(id),
+            createSupersededCondition(
+                id.getSource(), id.getSequence(), request.getDeliveryCount()));
+    return pipeline.commitQuery(query, row -> row.getBoolean(1)).get(0);
+  }
+
   /** A delivery fence is the marker of the empty step name, so it is removed like any marker. */
   static FenceDeliveriesResponse fenceDeliveries(Pipeline pipeline, FenceDeliveriesRequest request)
       throws SQLException {

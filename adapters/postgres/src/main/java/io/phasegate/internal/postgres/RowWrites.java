@@ -38,6 +38,9 @@ record RowWrites(FencedSession session) {
    * higher revision than this transaction has. Another attempt sees that row.
    */
   CommitResponse commit(CommitRequest request) throws SQLException {
+    if (isMarkerRead(request) && !Inbox.isMarkerRefused(session.pipeline(), request)) {
+      return CommitResponse.newBuilder().setOutcome(CommitResponse.Outcome.CONFLICT).build();
+    }
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return attemptCommit(request, attemptCount);
@@ -57,6 +60,17 @@ record RowWrites(FencedSession session) {
         }
       }
     }
+  }
+
+  /**
+   * A named job reads each row's marker with a commit that cannot succeed. As a failed transaction,
+   * each would add an error to the server's log.
+   */
+  private static boolean isMarkerRead(CommitRequest request) {
+    return request.hasMarker()
+        && request.getWritesCount() == 1
+        && request.getWrites(0).getExpectedRevision() == Long.MAX_VALUE
+        && request.getWrites(0).getEquivalentDigest().isEmpty();
   }
 
   private CommitResponse attemptCommit(CommitRequest request, int attemptCount)
