@@ -21,3 +21,5 @@ Only the current pause is in the log: a new leader asks again for an accepted se
 **Cost.** One more pass over the tokens of each statement, and up to 10,000 names in a process. A service that names the table holds the contract even if it uses no dropped column.
 
 **Tests.** `SqlTableChangeTest.holdsContractUntilServiceThatUsesTableDeclaresIt`, `UndeclaredTablesTest`. `ColumnLimitsTest.keepsColumnThatClientWithoutLibraryReads` is an expected failure.
+
+An independent tester (a model) showed that the pause outlived the rollback of the only change that dropped a column. It now ends then (`SqlTableChangeTest.endsPauseOfUndeclaredServiceWhenDroppingChangeIsRolledBack`).

@@ -245,6 +245,25 @@ class SqlTableChangeTest {
   }
 
   @Test
+  void endsPauseOfUndeclaredServiceWhenDroppingChangeIsRolledBack() throws Exception {
+    startCluster(1);
+    SqlTable extended = ORIGINAL.addVersion(2, columns -> columns.addColumn("tag", "text", "NULL"));
+    try (Phasegate reports = createReportsBuilder("1").connect()) {
+      executeUntilAccepted(reports, "SELECT id FROM products WHERE id = 1");
+      applyBuild(extended);
+      applyBuild(extended.addVersion(3, columns -> columns.renameColumn("title", "name")));
+      waitForStatus("reports uses without declaring it");
+
+      applyBuild(extended);
+      cluster.nodes.runSuccessfully("rollback products --to 2");
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !cluster.nodes.runSuccessfully("status").contains("without declaring it"));
+    }
+  }
+
+  @Test
   void contractsTableThatOtherServiceDoesNotUse() throws Exception {
     startCluster(1);
     try (Phasegate reports = createReportsBuilder("1").connect()) {

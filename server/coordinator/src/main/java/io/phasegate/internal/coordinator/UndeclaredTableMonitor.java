@@ -107,7 +107,8 @@ final class UndeclaredTableMonitor {
       return;
     }
     Set<String> resolvedReasons = listResolvedReasons(table);
-    boolean isResolved = !ownReasons.isEmpty() && resolvedReasons.containsAll(ownReasons);
+    boolean isResolved =
+        !ownReasons.isEmpty() && (changes.isEmpty() || resolvedReasons.containsAll(ownReasons));
     String nextReason = "";
     for (Change change : changes) {
       Hold hold = getHold(change);
