@@ -13,6 +13,8 @@ Peers refuse a superseded process, which then stops its replicas. This covers th
 then stopped the healthy node. A process now supersedes, and joins Raft, only after a peer has called it.
 The first case then failed writes: the stopped process answered `NOT_LEADER`, so a client with the former file never had its calls forwarded. It now answers `UNAVAILABLE`.
 
+**Open.** A replaced machine that boots again is never superseded, so it answers `NOT_LEADER` to a client with the former file. No fix was tried; `processThatNoPeerReachesRefusesAsUnavailable` is expected to fail.
+
 **Rejected.**
 
 - Comparing the sender's address with the receiver's file. It refuses a node whose address is only spelled otherwise, and stops writes while the last peer restarts after a lost machine.

@@ -17,3 +17,5 @@ the first, cannot resolve the names of the second in advance, and has no record 
 **Cost.** Two queries to prepare an `INSERT` without a column list, while one of the build's tables has a dropped column.
 
 **Tests.** `BuildStatementsTest`, with expected failures for `SELECT *` and those three.
+
+Another independent tester (a model) showed more forms that still shift, which have no test of their own: `INSERT ... TABLE`, a parenthesized query after `WITH`, a preceding `SET`, and a string that contains `phasegate.versions`.

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node moves to another address, while its former process keeps running. */
 final class ReplacementTest {
@@ -24,6 +25,23 @@ final class ReplacementTest {
   void processThatNoPeerReachesStopsNoOther() {
     SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
     cluster.commitValues(5);
+
+    TestNode<ValueList> otherNode = startUnreachedNode(cluster);
+
+    cluster.verifyGroups();
+    assertThat(otherNode.host.findUnreadyReason().orElseThrow()).contains("no peer has reached");
+  }
+
+  @Test
+  @ExpectedToFail("It answers NOT_LEADER, so a client with its address never calls the successor")
+  void processThatNoPeerReachesRefusesAsUnavailable() {
+    TestNode<ValueList> otherNode =
+        startUnreachedNode(new SimulatedCluster(3, RaftOptions.DEFAULT));
+
+    assertRefusesAsUnavailable(otherNode);
+  }
+
+  private static TestNode<ValueList> startUnreachedNode(SimulatedCluster cluster) {
     List<NodeConfig> otherConfigs = new ArrayList<>(cluster.configs);
     otherConfigs.set(0, new NodeConfig("replica0", new Address("other-host", 7000), 0));
     SimulatedProcess process = cluster.simulation.startProcess("other-host");
@@ -38,8 +56,7 @@ final class ReplacementTest {
         new TestNode<>(context, new SimulatedDisk(), RaftOptions.DEFAULT, 1, ValueList::new);
     cluster.runForSeconds(5);
 
-    cluster.verifyGroups();
-    assertThat(otherNode.host.findUnreadyReason().orElseThrow()).contains("no peer has reached");
+    return otherNode;
   }
 
   /** Node 0 is the leader. A paused former process resumes after its successor has started. */
@@ -82,7 +99,11 @@ final class ReplacementTest {
     assertThat(cluster.histories.get(0).getAcknowledgedCount()).isGreaterThan(10);
     assertThat(formerNode.host.findUnreadyReason().orElseThrow())
         .endsWith("another process has started as node=replica" + movedIndex);
-    assertThatThrownBy(formerNode.groups.get(0).readLinearizable(() -> 0)::join)
+    assertRefusesAsUnavailable(formerNode);
+  }
+
+  private static void assertRefusesAsUnavailable(TestNode<ValueList> node) {
+    assertThatThrownBy(node.groups.get(0).readLinearizable(() -> 0)::join)
         .cause()
         .isInstanceOfSatisfying(
             PhasegateException.class,
