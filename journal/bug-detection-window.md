@@ -9,6 +9,8 @@
 - **Cost.** One round trip to every member at the end of each stage of over 100 ms, and about 400 ms if a member pauses just then. Not measured on a real fleet.
 - **Test.** `DetectionWindowTest.decidesNothingRightAfterLinkFails`, for each decision and kind of link.
   `VerdictTest.linkThatFailsWhileExpandAwaitsAdoptionBlocksSwitch` had expected the expand to complete behind a failed link, and now expects that to block too.
+- **The mutation test.** The final check hides a missing expiry of evidence in nearly every random run, and at last `SafeguardTest` found no violation in 1,000 seeds.
+  It now removes both, and finds one at seed 10. `DetectionWindowTest.decidesNothingOnLateReportOfFinalCheck` fails if only the expiry is removed.
 
 ## What no protocol avoids
 

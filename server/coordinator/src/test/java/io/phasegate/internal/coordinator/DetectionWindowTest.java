@@ -106,6 +106,25 @@ class DetectionWindowTest extends FleetFixture {
     assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
   }
 
+  /** The cut member has passed the final check, so only the expiry of its evidence blocks. */
+  @Test
+  void decidesNothingOnLateReportOfFinalCheck() {
+    Runnable endDelay = delayDecision(Decision.FENCE);
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    simulation.runFor(Duration.ofSeconds(1));
+    List<Long> expectedEpochs = getStageEpochs();
+    simulation
+        .getNetwork()
+        .delayTraffic(applications.get(1).process.getHost(), Duration.ofMillis(1500));
+    endDelay.run();
+    simulation.runFor(Duration.ofMillis(300));
+
+    cutLink(applications.get(1234), Peer.LEADER);
+    simulation.runFor(DETECTION_WINDOW.multipliedBy(3));
+
+    assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
+  }
+
   @Test
   void changeFinishesWhileSomeProcessIsAlwaysPaused() {
     applications.forEach(SimulatedApplication::connectToStore);

@@ -120,7 +120,10 @@ class SafeguardTest {
             "expiry of link evidence",
             Property.P6,
             new MethodPatch(
-                "internal.coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;")),
+                "internal.coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;"),
+            // The check that ends a stage also rejects old evidence.
+            new MethodPatch(
+                "internal.coordinator.barrier.LinkMonitor", "requireFinalCheck", "return;")),
         describeSafeguard(
             "verdict on non-members",
             Property.P6,
