@@ -19,3 +19,4 @@ the first, cannot resolve the names of the second in advance, and has no record 
 **Tests.** `BuildStatementsTest`, with expected failures for `SELECT *` and those three.
 
 Another independent tester (a model) showed more forms that still shift, which have no test of their own: `INSERT ... TABLE`, a parenthesized query after `WITH`, a preceding `SET`, and a string that contains `phasegate.versions`.
+The same tester saw `SELECT 1. FROM a, b` counted as two values, which failed with `42601`. That regression is fixed (`insertsNumberThatEndsWithDecimalPoint`).

@@ -13,6 +13,7 @@ Not tried: stored unknown Protobuf fields in nested types, written defaults in m
 ## Built-in stores
 
 - If only some table shards are recovered and the queue is restored afterwards, an intact shard still knows the messages as settled, so the lost steps do not run.
+- If the queue is restored first and the table relays its outbox before its own restore, follow-ups may be duplicated.
 - A second full restore of one backup gets the term count of the first. A process that survives both ignores the new link checks, and a surviving relay returns cached evidence.
 - A cache replacement that waits for `cache replace` still acknowledges fences to a coordinator that has the edited file.
 - A full restore to other addresses, while the original cache still runs, keeps a replaced address if the new node of that ID has not started yet.

@@ -113,7 +113,10 @@ final class InsertColumnList {
     int count = 1;
     for (int index = firstIndex; index < tokens.size(); index = skipGroup(tokens, index)) {
       String text = getText(tokens, index);
-      String previous = getText(tokens, index - 1);
+      // A decimal point qualifies no name.
+      boolean followsNumber =
+          getText(tokens, index - 1).equals(".") && getText(tokens, index - 2).matches("[0-9]+");
+      String previous = followsNumber ? "" : getText(tokens, index - 1);
       if (text.equals(")") || isListEnd(text, previous)) {
         break;
       } else if (text.equals(",")) {

@@ -142,6 +142,15 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
+  void insertsNumberThatEndsWithDecimalPoint() throws Exception {
+    dropTitle();
+
+    runAs(2, "INSERT INTO items SELECT 1. FROM (VALUES (1)) a, (VALUES (1)) b");
+
+    assertThat(executeSql("SELECT id FROM items")).containsExactly("1");
+  }
+
+  @Test
   void keepsPositionsOfAsteriskInStatementWithHiddenName() throws Exception {
     executeSql("CREATE TABLE posts AS SELECT 1 id, 'post' title");
     renameTitle();
