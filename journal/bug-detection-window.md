@@ -10,7 +10,8 @@
 - **Test.** `DetectionWindowTest.decidesNothingRightAfterLinkFails`, for each decision and kind of link.
   `VerdictTest.linkThatFailsWhileExpandAwaitsAdoptionBlocksSwitch` had expected the expand to complete behind a failed link, and now expects that to block too.
 - **The mutation test.** The final check hides a missing expiry of evidence in nearly every random run, and at last `SafeguardTest` found no violation in 1,000 seeds.
-  It now removes both, and finds one at seed 10. `DetectionWindowTest.decidesNothingOnLateReportOfFinalCheck` fails if only the expiry is removed.
+  It now removes both, and finds one at seed 10. In `DetectionWindowTest`, `decidesNothingOnLateReportOfFinalCheck` and `decidesNothingOnProbeFromBeforePartition`
+  fail if only the expiry is removed. Both follow a review by another model. No test covers the expiry of the leader's own polls of external servers.
 
 ## What no protocol avoids
 

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -106,23 +107,61 @@ class DetectionWindowTest extends FleetFixture {
     assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
   }
 
-  /** The cut member has passed the final check, so only the expiry of its evidence blocks. */
-  @Test
-  void decidesNothingOnLateReportOfFinalCheck() {
-    Runnable endDelay = delayDecision(Decision.FENCE);
-    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
-    simulation.runFor(Duration.ofSeconds(1));
+  /** The cut link has passed the final check, so only the expiry of its evidence blocks. */
+  @ParameterizedTest
+  @EnumSource
+  void decidesNothingOnLateReportOfFinalCheck(Peer peer) {
+    Runnable endDelay = startDelayedFence();
     List<Long> expectedEpochs = getStageEpochs();
-    simulation
-        .getNetwork()
-        .delayTraffic(applications.get(1).process.getHost(), Duration.ofMillis(1500));
+    SimulatedApplication late = applications.get(1);
+    cutLink(late, Peer.LEADER);
     endDelay.run();
     simulation.runFor(Duration.ofMillis(300));
 
-    cutLink(applications.get(1234), Peer.LEADER);
-    simulation.runFor(DETECTION_WINDOW.multipliedBy(3));
+    cutLink(applications.get(1234), peer);
+    simulation.runFor(DETECTION_WINDOW);
+    for (String host : COORDINATOR_HOSTS) {
+      simulation.getNetwork().restoreTraffic(late.process.getHost(), host);
+      simulation.getNetwork().restoreTraffic(host, late.process.getHost());
+    }
 
+    assertBlockedUntilHealed(expectedEpochs);
+  }
+
+  /** A probe stands in for the final check, so only its expiry blocks. */
+  @Test
+  void decidesNothingOnProbeFromBeforePartition() {
+    Runnable endDelay = startDelayedFence();
+    List<Long> expectedEpochs = getStageEpochs();
+    SimulatedApplication partitioned = applications.get(1234);
+    partitioned.process.pause();
+    simulation.runFor(DETECTION_WINDOW);
+
+    cutLink(partitioned, Peer.LEADER);
+    partitioned.process.resume();
+    simulation.runFor(DETECTION_WINDOW);
+    endDelay.run();
+
+    assertBlockedUntilHealed(expectedEpochs);
+  }
+
+  /** Starts a change whose fence is pending, and returns the action that ends its wait. */
+  private Runnable startDelayedFence() {
+    applications.forEach(SimulatedApplication::connectToStore);
+    long epoch = getStatus().getCompletedEpoch();
+    Runnable endDelay = delayDecision(Decision.FENCE);
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(getStageEpochs()).containsExactly(epoch + 1, epoch, epoch);
+    return endDelay;
+  }
+
+  private void assertBlockedUntilHealed(List<Long> expectedEpochs) {
+    simulation.runFor(DETECTION_WINDOW.multipliedBy(2));
     assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
+    simulation.getNetwork().healPartitions();
+    applications.get(1234).table.unavailableShards.clear();
+    waitForPhase(Phase.EXPANDED);
   }
 
   @Test

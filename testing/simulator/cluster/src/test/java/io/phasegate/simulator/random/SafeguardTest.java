@@ -117,7 +117,7 @@ class SafeguardTest {
             new MethodPatch(
                 "internal.coordinator.barrier.LinkMonitor", "isConnected", "return true;")),
         describeSafeguard(
-            "expiry of link evidence",
+            "expiry of link evidence and final check",
             Property.P6,
             new MethodPatch(
                 "internal.coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;"),
