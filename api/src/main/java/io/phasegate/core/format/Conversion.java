@@ -274,6 +274,8 @@ record Conversion(
               contradictions.filter(List::isEmpty).isPresent()
                   ? forwardChecksum
                   : ~forwardChecksum);
+    } else {
+      builder.setConverterChecksum(forwardChecksum);
     }
     ResidualData data = builder.build();
     List<NullableSource> sources = NullableSources.findSources(this, loss, data);

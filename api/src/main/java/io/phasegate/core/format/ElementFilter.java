@@ -122,7 +122,8 @@ final class ElementFilter {
     }
     return !(shape instanceof CollectionShape)
             || depth == field.getPathCount()
-            || field.getPath(depth).equals(FieldDiff.ORDER_SEGMENT)
+            || (shape instanceof CollectionShape.ListShape
+                && field.getPath(depth).equals(FieldDiff.ORDER_SEGMENT))
         ? List.of()
         : List.copyOf(field.getPathList().subList(0, depth + 1));
   }

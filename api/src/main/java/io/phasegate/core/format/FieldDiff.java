@@ -92,7 +92,7 @@ final class FieldDiff {
   /** Returns whether {@code root} has the value that the round trip gave for {@code field}. */
   static boolean hasRoundTripValue(ValueNode root, ResidualField field) throws IOException {
     List<String> path = field.getPathList();
-    if (!isOrder(field)) {
+    if (!isOrder(root, field)) {
       return computeChecksum(root.findNode(path)) == field.getRoundTripChecksum();
     }
     ValueNode list = root.findNode(path.subList(0, path.size() - 1));
@@ -105,9 +105,31 @@ final class FieldDiff {
     return computeChecksum(encodeOrder(entries)) == field.getRoundTripChecksum();
   }
 
-  static boolean isOrder(ResidualField field) {
-    return field.getPathCount() > 0
-        && field.getPath(field.getPathCount() - 1).equals(ORDER_SEGMENT);
+  /** Returns whether {@code field} is the order of a list, and not a map's entry of that name. */
+  static boolean isOrder(ValueNode root, ResidualField field) {
+    int lastIndex = field.getPathCount() - 1;
+    if (lastIndex < 0 || !field.getPath(lastIndex).equals(ORDER_SEGMENT)) {
+      return false;
+    }
+    List<String> parentPath = field.getPathList().subList(0, lastIndex);
+    ValueNode parent = root.findNode(parentPath);
+    return parent == null ? isDeclaredList(root.getShape(), parentPath) : parent.isList();
+  }
+
+  private static boolean isDeclaredList(Shape root, List<String> path) {
+    Shape shape = root;
+    for (String segment : path) {
+      StructShape.Field field =
+          shape instanceof StructShape struct ? struct.findField(segment) : null;
+      if (field != null) {
+        shape = field.shape();
+      } else if (shape instanceof CollectionShape collection) {
+        shape = collection.element();
+      } else {
+        return false;
+      }
+    }
+    return shape instanceof CollectionShape.ListShape;
   }
 
   static int computeChecksum(@Nullable ValueNode node) throws IOException {

@@ -50,7 +50,6 @@ public final class Format<T> {
           data ->
               data.clearNullableSources()
                   .clearWrittenDefaults()
-                  .clearConverterChecksum()
                   .clearContradictionHashes());
 
   private final String name;

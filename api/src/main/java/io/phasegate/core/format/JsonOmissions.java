@@ -44,7 +44,7 @@ final class JsonOmissions {
     ValueNode read = new ValueNode(shape, decoded);
     for (ResidualField field : FieldDiff.findDifferencesByIndex(shape, value, decoded)) {
       ValueNode writtenPart = written.findNode(field.getPathList());
-      if (FieldDiff.isOrder(field)
+      if (FieldDiff.isOrder(written, field)
           || (acceptsDefaults && writtenPart == null)
           || !isOmission(writtenPart, read.findNode(field.getPathList()))) {
         continue;

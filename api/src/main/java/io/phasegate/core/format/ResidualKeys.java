@@ -164,7 +164,7 @@ final class ResidualKeys {
     ValueNode original = new ValueNode(conversion.source().shape(), loss.sourceValue());
     ValueNode roundTripped = new ValueNode(conversion.source().shape(), loss.roundTripped());
     for (ResidualField field : loss.fields()) {
-      if (!FieldDiff.isOrder(field)) {
+      if (!FieldDiff.isOrder(original, field)) {
         continue;
       }
       List<String> path = field.getPathList().subList(0, field.getPathCount() - 1);

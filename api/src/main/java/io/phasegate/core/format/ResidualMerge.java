@@ -74,7 +74,7 @@ final class ResidualMerge {
 
   private Set<String> uneditedPatterns = Set.of();
 
-  private Origin origin = new Origin(0, Set.of());
+  private Origin origin = new Origin(0, Set.of(), /* isReleased= */ false);
 
   private final Map<Set<String>, Boolean> unmaskedByPatterns = new HashMap<>();
   private int remainingSearchCount = MIN_SEARCH_COUNT;
@@ -97,8 +97,9 @@ final class ResidualMerge {
    * What a residual states about the conversion that stored it.
    *
    * @param converterChecksum 0 if it is unknown
+   * @param isReleased whether release 0.2.0 or an earlier one stored it
    */
-  record Origin(int converterChecksum, Set<Integer> contradictionHashes) {}
+  record Origin(int converterChecksum, Set<Integer> contradictionHashes, boolean isReleased) {}
 
   /** Fields that were not restored, because restoring them changes {@code sourcePaths}. */
   private record Conflict(List<ResidualField> fields, Set<List<String>> sourcePaths) {}
@@ -132,7 +133,7 @@ final class ResidualMerge {
     ResidualMerge merge = new ResidualMerge(conversion, sourceValue, converted);
     merge.origin =
         new Origin(
-            residual.getConverterChecksum(), Set.copyOf(residual.getContradictionHashesList()));
+            residual.getConverterChecksum(), Set.copyOf(residual.getContradictionHashesList()), Residuals.isReleased(residual));
     List<ResidualField> fields = residual.getFieldsList();
     if (residual.getEnumSourcesCount() > 0) {
       EnumSources enums = new EnumSources(conversion, sourceValue, converted);
@@ -146,8 +147,9 @@ final class ResidualMerge {
   }
 
   private void restoreAfterConflict(List<ResidualField> fields) throws IOException {
+    ValueNode root = new ValueNode(targetShape, converted);
     fields.stream()
-        .filter(FieldDiff::isOrder)
+        .filter(field -> FieldDiff.isOrder(root, field))
         .forEach(order -> orders.put(getParentPath(order), order));
     Set<ResidualField> unedited = new LinkedHashSet<>(listUneditedFields(fields));
     if (!unedited.isEmpty()) {
@@ -436,8 +438,9 @@ final class ResidualMerge {
     if (conflict == null || orders.isEmpty()) {
       return conflict;
     }
+    ValueNode root = new ValueNode(targetShape, converted);
     List<ResidualField> elements =
-        fields.stream().filter(field -> !FieldDiff.isOrder(field)).toList();
+        fields.stream().filter(field -> !FieldDiff.isOrder(root, field)).toList();
     List<ResidualField> recorded =
         elements.stream()
             .filter(ResidualField::hasValue)
@@ -448,7 +451,6 @@ final class ResidualMerge {
     if (recorded.isEmpty()) {
       return conflict;
     }
-    ValueNode root = new ValueNode(targetShape, converted);
     List<ResidualField> hiddenFirst =
         recorded.stream().map(order -> retainHiddenElements(root, order)).toList();
     for (List<ResidualField> order : List.of(recorded, List.<ResidualField>of(), hiddenFirst)) {
@@ -536,7 +538,7 @@ final class ResidualMerge {
       Object sourceForm,
       Set<List<String>> changedPaths)
       throws IOException {
-    if (fields.stream()
+    if (conversion.target().isProtobuf() && fields.stream()
         .anyMatch(field -> field.getPathList().contains(UnknownFields.FIELD.name()))) {
       // An unknown field that changes the source form is an outdated copy of a source field.
       return false;
@@ -696,7 +698,7 @@ final class ResidualMerge {
 
   /** PostgreSQL returns the written notation, except for the rows of releases up to 0.2.0. */
   private boolean ignoresNotation() {
-    return origin.converterChecksum() == 0;
+    return origin.isReleased();
   }
 
   static Set<List<String>> listPaths(List<ResidualField> fields) {

@@ -179,6 +179,11 @@ final class Residuals {
     return residual.getVersion() > lowerBound && residual.getVersion() <= maxVersion;
   }
 
+  /** Returns whether release 0.2.0 or an earlier one stored the fields of {@code data}. */
+  static boolean isReleased(ResidualData data) {
+    return data.getConverterChecksum() == 0 && data.getWrittenDefaultsCount() == 0;
+  }
+
   private static boolean isEmpty(ResidualData data) {
     return data.getFieldsCount() == 0
         && data.getNotationsCount() == 0

@@ -66,7 +66,7 @@ final class SourceCandidates {
       return;
     }
     String segment = path.get(depth);
-    boolean namesKey = segment.startsWith(ListShape.KEY_PREFIX);
+    boolean namesKey = segment.startsWith(ListShape.KEY_PREFIX) && newer.isList();
     if (newer.getShape() instanceof ListShape list && !namesKey) {
       String keySegment = ListShape.KEY_PREFIX + Objects.requireNonNull(list.key()).get().name();
       if (!parent.pattern().endsWith(keySegment)) {

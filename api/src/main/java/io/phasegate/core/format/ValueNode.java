@@ -44,6 +44,14 @@ final class ValueNode {
     return node;
   }
 
+  /**
+   * Returns whether this part is a list. Only there can a segment name a key or an order: in a map,
+   * the same text is an application's key.
+   */
+  boolean isList() {
+    return shape.resolveShape(value) instanceof CollectionShape.ListShape;
+  }
+
   /** Returns whether the part is null, absent or an empty collection. */
   boolean isCleared(List<String> path) {
     ValueNode node = findNode(path);

@@ -36,7 +36,7 @@ final class ValuePatterns {
       if (node == null) {
         return null;
       }
-      if (!segment.startsWith(CollectionShape.ListShape.KEY_PREFIX)) {
+      if (!(segment.startsWith(CollectionShape.ListShape.KEY_PREFIX) && node.isList())) {
         pattern =
             hasElements(node.getShape(), node.getValue())
                 ? pattern + StructuredCodec.ELEMENT_SUFFIX

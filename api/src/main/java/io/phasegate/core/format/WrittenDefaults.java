@@ -124,7 +124,7 @@ final class WrittenDefaults {
 
   /** Old code can move an element without a key, so its other values stand for its index. */
   private static int hashPath(ConversionSamples samples, ValueNode root, List<String> path) {
-    int keyIndex = path.lastIndexOf(CollectionShape.ListShape.INDEX_KEY_SEGMENT);
+    int keyIndex = findLastIndexSegment(root, path);
     if (keyIndex < 0) {
       return path.hashCode();
     }
@@ -147,6 +147,17 @@ final class WrittenDefaults {
       }
     }
     return Long.hashCode(digest);
+  }
+
+  /** Returns the index of the segment that precedes the innermost element without a key, or -1. */
+  private static int findLastIndexSegment(ValueNode root, List<String> path) {
+    for (int index = path.size() - 1; index >= 0; index--) {
+      if (path.get(index).equals(CollectionShape.ListShape.INDEX_KEY_SEGMENT)
+          && Objects.requireNonNull(root.findNode(path.subList(0, index))).isList()) {
+        return index;
+      }
+    }
+    return -1;
   }
 
   private static int computeDigest(Version version, Object payload) {

@@ -3,8 +3,10 @@ package io.phasegate.core.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.internal.protocol.Limits;
 import io.phasegate.protocol.Envelope;
 import java.math.BigDecimal;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,37 @@ class StoredNotationTest {
     BigDecimal edited = new BigDecimal("25.00");
 
     Parts read = upgrade.readAfterEdit(PARTS, new Total(edited));
+
+    assertThat(read.net().add(read.tax())).isEqualTo(edited);
+  }
+
+  @Test
+  void keepsEditOfTheNotationInARecordAtItsSizeLimit() {
+    record OldInvoice(BigDecimal price) {}
+    record Invoice(BigDecimal net, BigDecimal tax, String currency, String note) {}
+    Upgrade<OldInvoice, Invoice> upgrade =
+        Upgrade.of(
+            OldInvoice.class,
+            Invoice.class,
+            old -> new Invoice(old.price(), BigDecimal.ZERO, "USD", ""),
+            invoice -> new OldInvoice(invoice.net().add(invoice.tax())));
+    IntFunction<Envelope> writeInvoice =
+        length ->
+            upgrade
+                .newBuild()
+                .encode(
+                    new Invoice(PARTS.net(), PARTS.tax(), "USD", "n".repeat(length)),
+                    States.ONLY_V1,
+                    null);
+    int length = Limits.MAX_ENVELOPE_BYTES - 1000;
+    int releasedSize = Upgrade.toReleasedForm(writeInvoice.apply(length)).getSerializedSize();
+    Envelope stored = writeInvoice.apply(length + Limits.MAX_ENVELOPE_BYTES - releasedSize - 20);
+    BigDecimal edited = new BigDecimal("25.00");
+
+    Invoice read =
+        upgrade
+            .newBuild()
+            .decode(upgrade.oldBuild().encode(new OldInvoice(edited), States.ONLY_V1, stored));
 
     assertThat(read.net().add(read.tax())).isEqualTo(edited);
   }
