@@ -21,13 +21,16 @@ Trying each field of each element by itself made a put of 1,000 lines time out (
 
 **Two edits.** The search changed one part of the record. `CompoundEdits` adds two kinds of earlier record: one in which the field named an element that has since been removed,
 and one in which a sibling had the field's value, such as a billing address that became the shipping address. They ended 13 of the 15 failures in 10,000 random histories.
-Other pairs of edits stay open, and `keepsEditOfTwoFieldsThatMaskedAFlagTogether` is expected to fail. A search of all pairs takes quadratic time in a read, and its record
-can also follow an edit of one other field that masked the flag, where the flag must stay. Only checksums of all source fields could show which one was edited, and those would keep a guessable copy of erased numbers.
+A search of all pairs takes quadratic time in a read, and its record can also follow an edit of one other field that masked the flag, where the flag must stay. Only a checksum of the source shows which was edited.
+`FlagSources` stores one for each enum from which the converter derives a boolean of the residual, and a flag that would replace that edited enum is not restored. That needs no search, so it also holds in a list of any length.
+It costs about 30 bytes for each flag, twice that in a list, and a conversion for each constant of its object's enums. Reusing `EnumSources` would also have dropped the flags that the new role still masks.
+A source that is a text or number stays open (`keepsEditOfATextAndANumberThatMaskedAFlagTogether`), since its checksum would be a guessable copy of an erased value.
 
 **No fix is possible** for a residual of 0.2.0 after `down` is corrected without a revision (`upgrade-drops-omitted-flag`). `releasedRecordDoesNotShowWhetherOldCodeDemoted` gets equal bytes
 from an omitted flag and from a demotion, with the same builds, so the coordinator's state is equal too. The demotion is plain use, and was preferred. A refusal of that build would also refuse every
-correction that the manual permits before the switch. The same holds for a put that 0.2.0 stored beside a contradicting payload: only the built-in table's `hidden_fields_digest` shows its writer,
-and PostgreSQL, conversions and cached copies drop that.
+correction that the manual permits before the switch. The same holds for a put that 0.2.0 stored beside a contradicting payload. The envelope's `hidden_fields_digest` cannot decide it:
+its presence shows an old build's write, but the built-in table clears it when it keeps a residual through that build's `put`, so a demotion can lack it as well.
+Marking the residuals that this release's old builds edit, and merging all others as 0.2.0 did, would keep the flag, and give back the rights of everyone who was demoted before the upgrade.
 
 **No bug.** New code does not see an edit of a field that `up` ignores in this record, since no converter gives a value that has it. The edit stays stored, also through new code's write,
 and takes effect once `up` reads it (`keepsEditOfAFieldThatTheConverterIgnoresInThisRecord`).

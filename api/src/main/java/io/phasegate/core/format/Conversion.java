@@ -269,6 +269,7 @@ record Conversion(
               () -> Optional.of(MaskedFields.hashContradictions(this, loss)), Optional.empty());
       builder
           .addAllEnumSources(EnumSources.findSources(this, loss))
+          .addAllFlagSources(FlagSources.findSources(this, loss))
           .addAllContradictionHashes(contradictions.orElse(List.of()))
           .setConverterChecksum(
               contradictions.filter(List::isEmpty).isPresent()

@@ -37,25 +37,32 @@ final class EnumSources {
     ValueNode payload = new ValueNode(conversion.target().shape(), loss.targetValue());
     List<EnumSource> sources = new ArrayList<>();
     for (ResidualField field : loss.fields()) {
-      if (field.getPathCount() == 0
-          || listConstants(roundTripped.findNode(field.getPathList())).isEmpty()) {
-        continue;
+      if (field.getPathCount() > 0
+          && !listConstants(roundTripped.findNode(field.getPathList())).isEmpty()) {
+        sources.addAll(listSiblingEnums(roundTripped, payload, field.getPathList()));
       }
-      List<String> parentPath =
-          roundTripped.addKeySegments(field.getPathList().subList(0, field.getPathCount() - 1));
-      ValueNode parent = payload.findNode(parentPath);
-      if (parent != null && parent.getShape() instanceof StructShape struct) {
-        for (StructShape.Field sibling : struct.getComparedFields()) {
-          ValueNode node = parent.findNode(List.of(sibling.name()));
-          if (!listConstants(node).isEmpty()) {
-            sources.add(
-                EnumSource.newBuilder()
-                    .addAllPath(field.getPathList())
-                    .addAllSourcePath(parentPath)
-                    .addSourcePath(sibling.name())
-                    .setChecksum(FieldDiff.computeChecksum(node))
-                    .build());
-          }
+    }
+    return sources;
+  }
+
+  /** Returns the enums of the object in {@code payload} that corresponds to that of a field. */
+  static List<EnumSource> listSiblingEnums(
+      ValueNode roundTripped, ValueNode payload, List<String> fieldPath) throws IOException {
+    List<EnumSource> sources = new ArrayList<>();
+    List<String> parentPath =
+        roundTripped.addKeySegments(fieldPath.subList(0, fieldPath.size() - 1));
+    ValueNode parent = payload.findNode(parentPath);
+    if (parent != null && parent.getShape() instanceof StructShape struct) {
+      for (StructShape.Field sibling : struct.getComparedFields()) {
+        ValueNode node = parent.findNode(List.of(sibling.name()));
+        if (!listConstants(node).isEmpty()) {
+          sources.add(
+              EnumSource.newBuilder()
+                  .addAllPath(fieldPath)
+                  .addAllSourcePath(parentPath)
+                  .addSourcePath(sibling.name())
+                  .setChecksum(FieldDiff.computeChecksum(node))
+                  .build());
         }
       }
     }
@@ -145,7 +152,8 @@ final class EnumSources {
                 && affectsResult(conversion.reverse(), converted, path, sourcePath));
   }
 
-  private static boolean affectsResult(
+  /** Returns whether the enum at {@code path} affects the part at {@code resultPath}. */
+  static boolean affectsResult(
       Conversion conversion, ValueNode argument, List<String> path, List<String> resultPath) {
     Set<Integer> checksums = new HashSet<>();
     for (Object constant : listConstants(argument.findNode(path))) {

@@ -50,6 +50,7 @@ public final class Format<T> {
           data ->
               data.clearNullableSources()
                   .clearWrittenDefaults()
+                  .clearFlagSources()
                   .clearContradictionHashes());
 
   private final String name;

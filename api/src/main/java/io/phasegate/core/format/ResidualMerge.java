@@ -74,7 +74,8 @@ final class ResidualMerge {
 
   private Set<String> uneditedPatterns = Set.of();
 
-  private Origin origin = new Origin(0, Set.of(), /* isReleased= */ false);
+  private Origin origin =
+      new Origin(0, Set.of(), new FlagSources(List.of()), /* isReleased= */ false);
 
   private final Map<Set<String>, Boolean> unmaskedByPatterns = new HashMap<>();
   private int remainingSearchCount = MIN_SEARCH_COUNT;
@@ -99,7 +100,11 @@ final class ResidualMerge {
    * @param converterChecksum 0 if it is unknown
    * @param isReleased whether release 0.2.0 or an earlier one stored it
    */
-  record Origin(int converterChecksum, Set<Integer> contradictionHashes, boolean isReleased) {}
+  record Origin(
+      int converterChecksum,
+      Set<Integer> contradictionHashes,
+      FlagSources flagSources,
+      boolean isReleased) {}
 
   /** Fields that were not restored, because restoring them changes {@code sourcePaths}. */
   private record Conflict(List<ResidualField> fields, Set<List<String>> sourcePaths) {}
@@ -133,7 +138,10 @@ final class ResidualMerge {
     ResidualMerge merge = new ResidualMerge(conversion, sourceValue, converted);
     merge.origin =
         new Origin(
-            residual.getConverterChecksum(), Set.copyOf(residual.getContradictionHashesList()), Residuals.isReleased(residual));
+            residual.getConverterChecksum(),
+            Set.copyOf(residual.getContradictionHashesList()),
+            new FlagSources(residual.getFlagSourcesList()),
+            Residuals.isReleased(residual));
     List<ResidualField> fields = residual.getFieldsList();
     if (residual.getEnumSourcesCount() > 0) {
       EnumSources enums = new EnumSources(conversion, sourceValue, converted);
@@ -538,8 +546,9 @@ final class ResidualMerge {
       Object sourceForm,
       Set<List<String>> changedPaths)
       throws IOException {
-    if (conversion.target().isProtobuf() && fields.stream()
-        .anyMatch(field -> field.getPathList().contains(UnknownFields.FIELD.name()))) {
+    if (conversion.target().isProtobuf()
+        && fields.stream()
+            .anyMatch(field -> field.getPathList().contains(UnknownFields.FIELD.name()))) {
       // An unknown field that changes the source form is an outdated copy of a source field.
       return false;
     }
@@ -556,6 +565,15 @@ final class ResidualMerge {
       return false;
     }
     ValueNode source = new ValueNode(sourceShape, sourceValue);
+    if (origin
+        .flagSources()
+        .undoesEdit(
+            fields,
+            source,
+            new ValueNode(sourceShape, mergedSourceForm),
+            new ValueNode(sourceShape, sourceForm))) {
+      return false;
+    }
     if (!origin.contradictionHashes().isEmpty()
         && changedPaths.stream()
             .allMatch(

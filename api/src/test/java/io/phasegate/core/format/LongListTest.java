@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The merge gives an element of a long list the result that it has in a short one. */
 class LongListTest {
@@ -100,9 +99,6 @@ class LongListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only some paths of a long list are probed",
-      withExceptions = AssertionError.class)
   void keepsOneDemotionAmongHundredsOfRevealedFlags() {
     checkOneDemotionAmongRevealedFlags(600);
   }

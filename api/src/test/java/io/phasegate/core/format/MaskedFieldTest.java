@@ -269,7 +269,6 @@ class MaskedFieldTest {
   }
 
   @Test
-  @ExpectedToFail("no probed record explains the residual")
   void keepsEditOfTwoFieldsThatMaskedAFlagTogether() {
     record OldUser(Role role, int level) {}
     record User(boolean admin, boolean editor, int level) {}
@@ -287,6 +286,65 @@ class MaskedFieldTest {
 
     assertThat(upgrade.readAfterEdit(new User(true, true, 3), new OldUser(Role.USER, 0)).editor())
         .isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a residual has no checksum of a text, which would outlive its erasure",
+      withExceptions = AssertionError.class)
+  void keepsEditOfATextAndANumberThatMaskedAFlagTogether() {
+    record OldUser(String role, int level) {}
+    record User(boolean admin, boolean editor, int level) {}
+    Upgrade<OldUser, User> upgrade =
+        Upgrade.of(
+            OldUser.class,
+            User.class,
+            old -> new User("admin".equals(old.role()), "editor".equals(old.role()), old.level()),
+            user ->
+                new OldUser(
+                    user.admin() && user.level() > 0 ? "admin" : user.editor() ? "editor" : "user",
+                    user.level()));
+
+    assertThat(upgrade.readAfterEdit(new User(true, true, 3), new OldUser("user", 0)).editor())
+        .isFalse();
+  }
+
+  @Test
+  void keepsFlagsThatTheEditedRoleStillMasksAndNoChecksumOfAnUnrelatedEnum() {
+    enum Rank {
+      GUEST,
+      READER,
+      EDITOR,
+      ADMIN
+    }
+    record OldUser(Rank rank, Role unrelated) {}
+    record User(boolean admin, boolean editor, boolean reader, Role unrelated) {}
+    Upgrade<OldUser, User> upgrade =
+        Upgrade.of(
+            OldUser.class,
+            User.class,
+            old ->
+                new User(
+                    old.rank() == Rank.ADMIN,
+                    old.rank() == Rank.EDITOR,
+                    old.rank() == Rank.READER,
+                    old.unrelated()),
+            user ->
+                new OldUser(
+                    user.admin()
+                        ? Rank.ADMIN
+                        : user.editor() ? Rank.EDITOR : user.reader() ? Rank.READER : Rank.GUEST,
+                    user.unrelated()));
+
+    Envelope stored =
+        upgrade.writeThenEdit(
+            new User(true, true, true, Role.USER), new OldUser(Rank.EDITOR, Role.ADMIN));
+
+    assertThat(upgrade.newBuild().decode(stored))
+        .isEqualTo(new User(false, true, true, Role.ADMIN));
+    assertThat(stored.getResiduals(0).getData().toStringUtf8())
+        .contains("rank")
+        .doesNotContain("unrelated");
   }
 
   /**

@@ -47,6 +47,7 @@ record Upgrade<O, N>(Format<O> oldBuild, Format<N> newBuild) {
             ResidualData.parseFrom(residual.getData()).toBuilder()
                 .clearListKeys()
                 .clearEnumSources()
+                .clearFlagSources()
                 .clearWrittenDefaults()
                 .clearConverterChecksum()
                 .clearContradictionHashes()
