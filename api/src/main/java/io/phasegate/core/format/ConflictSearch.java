@@ -15,17 +15,23 @@ import java.util.stream.Stream;
  * takes a trial for each cause, and each trial converts the whole record.
  */
 final class ConflictSearch {
+  /** Up to this size, the trials of {@link #findSoleCauses} take about a second. */
+  private static final int MAX_EXACT_CANDIDATE_COUNT = 256;
+
   private ConflictSearch() {}
 
   /**
-   * Like {@link #findSoleCauses}, in three trials if each conflict has the keys of its cause as
-   * path segments, or if each candidate causes conflicts in one object. Two of the trials check
-   * that each half of those causes has exactly its own conflicts.
+   * Like {@link #findSoleCauses}. Many candidates take three trials if each conflict has the keys
+   * of its cause as path segments, or if each candidate causes conflicts in one object. Two of the
+   * trials check that each half of those causes has exactly its own conflicts.
    */
   static <C> Set<C> findCausesByKey(
       List<C> candidates,
       Function<C, List<String>> getKeys,
       Function<List<C>, Set<List<String>>> findConflicts) {
+    if (candidates.size() <= MAX_EXACT_CANDIDATE_COUNT) {
+      return findSoleCauses(candidates, findConflicts);
+    }
     Set<List<String>> conflicts = findConflicts.apply(candidates);
     List<C> affected = listAffected(candidates, getKeys, conflicts);
     if (!affected.isEmpty()
@@ -68,8 +74,17 @@ final class ConflictSearch {
         .count();
   }
 
+  /** Splits by a hash of the index, since a regular pattern is balanced in contiguous halves. */
   private static <C> Stream<List<C>> splitList(List<C> list) {
-    return Stream.of(list.subList(0, list.size() / 2), list.subList(list.size() / 2, list.size()));
+    return Stream.of(0, 1)
+        .map(
+            bit ->
+                IntStream.range(0, list.size())
+                    .filter(
+                        index ->
+                            (Long.bitCount(Layouts.hashText(Integer.toString(index))) & 1) == bit)
+                    .mapToObj(list::get)
+                    .toList());
   }
 
   /**

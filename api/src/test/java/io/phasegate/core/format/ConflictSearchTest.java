@@ -6,11 +6,17 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConflictSearchTest {
   private static final List<Integer> CANDIDATES = IntStream.range(0, 100).boxed().toList();
+
+  private static final List<Integer> MANY_CANDIDATES = IntStream.range(0, 1000).boxed().toList();
 
   @Test
   void findsEachSoleCauseAndNoCauseOfASharedPath() {
@@ -31,12 +37,14 @@ class ConflictSearchTest {
   void blamesNoCandidateForAConflictThatAnotherCausesAtItsKey() {
     Set<List<String>> paths = Set.of(List.of("5"), List.of("6"), List.of("70"));
 
-    assertThat(
-            ConflictSearch.findCausesByKey(
-                CANDIDATES,
-                candidate -> List.of(candidate.toString()),
-                subset -> subset.contains(5) ? paths : Set.of()))
-        .containsExactly(5);
+    for (List<Integer> candidates : List.of(CANDIDATES, MANY_CANDIDATES)) {
+      assertThat(
+              ConflictSearch.findCausesByKey(
+                  candidates,
+                  candidate -> List.of(candidate.toString()),
+                  subset -> subset.contains(5) ? paths : Set.of()))
+          .containsExactly(5);
+    }
   }
 
   @Test
@@ -45,7 +53,7 @@ class ConflictSearchTest {
 
     Set<Integer> causes =
         ConflictSearch.findCausesByKey(
-            CANDIDATES,
+            MANY_CANDIDATES,
             candidate -> List.of("key" + candidate),
             subset -> {
               trials.add(subset);
@@ -54,7 +62,27 @@ class ConflictSearchTest {
               return paths;
             });
 
-    assertThat(causes).hasSameElementsAs(CANDIDATES);
+    assertThat(causes).hasSameElementsAs(MANY_CANDIDATES);
     assertThat(trials).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, line", "1000, line", "20, key", "1000, key"})
+  void blamesNoCandidateWhoseNeighborCausesTwoConflicts(int count, String pathPrefix) {
+    List<Integer> candidates = MANY_CANDIDATES.subList(0, count);
+
+    Set<Integer> causes =
+        ConflictSearch.findCausesByKey(
+            candidates,
+            candidate -> List.of("key" + candidate),
+            subset ->
+                subset.stream()
+                    .filter(candidate -> candidate % 2 == 0)
+                    .flatMap(candidate -> Stream.of(candidate, candidate + 1))
+                    .map(index -> List.of(pathPrefix + index, "discount"))
+                    .collect(Collectors.toSet()));
+
+    assertThat(causes)
+        .hasSameElementsAs(candidates.stream().filter(candidate -> candidate % 2 == 0).toList());
   }
 }
