@@ -24,7 +24,7 @@ record ReleasedLayouts(Path directory, boolean recordsMissingFiles) {
    */
   private static final String ENCODINGS_PROPERTY = "#encodings";
 
-  /** The property with the descriptions of the refined fingerprint, if there are any. */
+  /** The property with the descriptions of the refined fingerprint, which release 0.2.0 omitted. */
   private static final String REFINEMENTS_PROPERTY = "#refinements";
 
   void checkLayout(String format, VersionLayout layout) throws IOException {
@@ -40,8 +40,7 @@ record ReleasedLayouts(Path directory, boolean recordsMissingFiles) {
       if (refinements != null) {
         checkDescriptions(format, layout, layout.getRefinementsMap(), toDescriptions(refinements));
       }
-      if (recordsMissingFiles
-          && (encodings == null || (refinements == null && layout.getRefinementsCount() > 0))) {
+      if (recordsMissingFiles && (encodings == null || refinements == null)) {
         writeLayout(file, layout);
       }
     } else if (recordsMissingFiles) {
@@ -62,9 +61,7 @@ record ReleasedLayouts(Path directory, boolean recordsMissingFiles) {
   private void writeLayout(Path file, VersionLayout layout) throws IOException {
     Map<String, Object> content = new TreeMap<>(layout.getFieldsMap());
     content.put(ENCODINGS_PROPERTY, new TreeMap<>(layout.getEncodingsMap()));
-    if (layout.getRefinementsCount() > 0) {
-      content.put(REFINEMENTS_PROPERTY, new TreeMap<>(layout.getRefinementsMap()));
-    }
+    content.put(REFINEMENTS_PROPERTY, new TreeMap<>(layout.getRefinementsMap()));
     Files.createDirectories(directory);
     Files.writeString(
         file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");

@@ -246,6 +246,28 @@ class FormatTesterTest {
         .hasMessageContainingAll("released version=1", "fax", "STRING");
   }
 
+  static class Offer {
+    public long cents;
+  }
+
+  static final class TaxedOffer extends Offer {
+    public long tax;
+  }
+
+  @Test
+  void rejectsFirstRefinementOfRecordedLayout(@TempDir Path directory) {
+    record Listing(@JsonDeserialize(as = Offer.class) Offer offer) {}
+    record RefinedListing(@JsonDeserialize(as = TaxedOffer.class) Offer offer) {}
+    FormatTester recorder = new FormatTester(1, 1, new ReleasedLayouts(directory, true));
+    recorder.checkReleasedLayouts(Format.define("listing", 1, JsonCodec.of(Listing.class)));
+
+    assertThatThrownBy(
+            () ->
+                recorder.checkReleasedLayouts(
+                    Format.define("listing", 1, JsonCodec.of(RefinedListing.class))))
+        .hasMessageContainingAll("released version=1", "tax");
+  }
+
   @Test
   void acceptsAndExtendsFileWithoutEncodings(@TempDir Path directory) throws IOException {
     Files.writeString(
