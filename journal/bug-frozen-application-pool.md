@@ -10,6 +10,7 @@ But in the two pools whose tasks waited for futures, the count of released threa
 
 **Failed attempt**, found by an independent tester (a model) of the fix. Exempting every `Future` gave each waiting callback a thread, and at the system's limit the `OutOfMemoryError` froze the pool
 (`waiting-callbacks-exhaust-threads`). A worker that gets no thread is now left to the monitor.
+If the monitor got no thread either, the task waited for the next one, as a model noted from the code. The timer's thread now starts the monitor again every 100 ms.
 
 **Cost.** A parallel stream in a callback now runs in the common pool. Above 256 busy threads, starting another one reads the state of each.
 

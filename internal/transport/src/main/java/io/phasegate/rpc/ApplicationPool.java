@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,29 +50,36 @@ final class ApplicationPool implements Executor {
   private final AtomicBoolean monitorRunning = new AtomicBoolean();
 
   /** Hands each task to an idle or a new thread, so none can wait in it. Idle threads end. */
-  private final Executor pool =
-      new ThreadPoolExecutor(
-          0,
-          MAX_THREAD_COUNT,
-          IDLE_TIMEOUT_SECONDS,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          task -> configureThread(new Thread(task)));
+  private final Executor pool;
 
   private final Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
   private final Executor workerExecutor;
+  private final Executor retryExecutor;
 
   /** Whether a task was submitted in the monitor's current interval. */
   private volatile boolean recentlyUsed;
 
   private volatile boolean closed;
 
-  ApplicationPool() {
-    this(UnaryOperator.identity());
+  /** {@code retryExecutor} runs a task after a delay, on a thread that already exists. */
+  ApplicationPool(Executor retryExecutor) {
+    this(retryExecutor, Thread::new, UnaryOperator.identity());
   }
 
   /** Creates a pool that submits its workers through the result of {@code executorDecorator}. */
-  ApplicationPool(UnaryOperator<Executor> executorDecorator) {
+  ApplicationPool(
+      Executor retryExecutor,
+      ThreadFactory threadFactory,
+      UnaryOperator<Executor> executorDecorator) {
+    this.retryExecutor = retryExecutor;
+    pool =
+        new ThreadPoolExecutor(
+            0,
+            MAX_THREAD_COUNT,
+            IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            task -> configureThread(threadFactory.newThread(task)));
     workerExecutor = executorDecorator.apply(pool);
   }
 
@@ -91,9 +99,14 @@ final class ApplicationPool implements Executor {
     if (!recentlyUsed) {
       recentlyUsed = true;
     }
-    if (!monitorRunning.get()
-        && monitorRunning.compareAndSet(false, true)
-        && !trySubmit(pool, this::monitorQueue)) {
+    if (!monitorRunning.get() && monitorRunning.compareAndSet(false, true)) {
+      startMonitor();
+    }
+  }
+
+  /** At the system's thread limit, no later task may come to start a deferred worker. */
+  private void startMonitor() {
+    if (!trySubmit(pool, this::monitorQueue) && !trySubmit(retryExecutor, this::startMonitor)) {
       monitorRunning.set(false);
     }
   }

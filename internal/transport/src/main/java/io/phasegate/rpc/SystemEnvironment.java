@@ -27,6 +27,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
   private static final String THREAD_NAME_PREFIX = "phasegate-";
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration THREAD_RETRY_DELAY = Duration.ofMillis(100);
   private static final ThreadLocal<@Nullable Pool> CURRENT_POOL = new ThreadLocal<>();
 
   static {
@@ -39,8 +40,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final CpuSampler cpuSampler = new CpuSampler();
   private final RetransmissionSampler retransmissionSampler =
       new RetransmissionSampler(Path.of("/proc/net/snmp"));
-  private final ApplicationPool applicationPool = new ApplicationPool();
   private final EventLoop timer = createEventLoop("timer");
+  private final ApplicationPool applicationPool =
+      new ApplicationPool(retry -> timer.schedule(THREAD_RETRY_DELAY, retry));
   private final Executor applicationExecutor;
 
   public SystemEnvironment() {

@@ -11,6 +11,8 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -18,8 +20,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class ApplicationPoolTest {
-  private final ApplicationPool pool = new ApplicationPool();
   private final DefaultEventLoop ioLoop = new DefaultEventLoop();
+  private final ApplicationPool pool = new ApplicationPool(ioLoop);
 
   @AfterEach
   void closeExecutors() {
@@ -41,7 +43,8 @@ class ApplicationPoolTest {
 
   @Test
   void runsTasksWhoseWorkerThePoolNeverStarts() throws Exception {
-    ApplicationPool stalledPool = new ApplicationPool(executor -> worker -> {});
+    ApplicationPool stalledPool =
+        new ApplicationPool(ioLoop, Thread::new, executor -> worker -> {});
     for (int index = 0; index < 3; index++) {
       assertThat(
               CompletableFuture.supplyAsync(() -> Thread.currentThread().getName(), stalledPool)
@@ -55,10 +58,30 @@ class ApplicationPoolTest {
   void runsTaskAfterAThreadCouldNotBeCreated() throws Exception {
     ApplicationPool limitedPool =
         new ApplicationPool(
+            ioLoop,
+            Thread::new,
             executor ->
                 worker -> {
                   throw new OutOfMemoryError("unable to create native thread");
                 });
+
+    assertThat(CompletableFuture.supplyAsync(() -> true, limitedPool).get()).isTrue();
+    limitedPool.close();
+  }
+
+  @Test
+  void runsOnlyTaskAfterNeitherItsWorkerNorTheMonitorGotAThread() throws Exception {
+    AtomicInteger remainingFailureCount = new AtomicInteger(3);
+    ApplicationPool limitedPool =
+        new ApplicationPool(
+            ioLoop,
+            task -> {
+              if (remainingFailureCount.getAndDecrement() > 0) {
+                throw new OutOfMemoryError("unable to create native thread");
+              }
+              return new Thread(task);
+            },
+            UnaryOperator.identity());
 
     assertThat(CompletableFuture.supplyAsync(() -> true, limitedPool).get()).isTrue();
     limitedPool.close();
