@@ -22,7 +22,11 @@ number (`renamed-element-loses-cents`).
 A renamed list that dropped as many element fields as it added passed for one with a lookup. It now does only if either converter also throws when its field is null,
 which shows that it reads the field. Demanding that of both refused a lookup from an `int` (`renamed-list-with-primitive-lookup`). A lookup that never throws on null needs a key or `declareLossless`, like one in a list that keeps its name.
 
-**No fix is possible** in the reader for a key that is changed while residuals of 0.2.0 exist. `releasedRecordDoesNotDetermineItsKey` builds two equal records:
+**A key that is changed while residuals of 0.2.0 exist.** A read or conversion is refused if the residual has fields of two or more elements, the declared key finds none of them, and another field finds all,
+is distinct in every element, and names no present element. So `plan`, the check of stored records and the backfill report the build, and the earlier key still reads the record. A put replaces it.
+Merging by that field was the failed attempt above. The cost is one more conversion for such a residual, and a refused record if old code replaced all those elements by ones that name them.
+
+**No fix is possible** in the reader if only one element has hidden fields, because a refusal would hit every reply to a deleted comment. `releasedRecordDoesNotDetermineItsKey` builds two equal records:
 in one the note belongs to the element and the key has changed, in the other it belongs to a deleted element that this one mentions.
 The coordinator cannot refuse that build either: 0.2.0 registered no keys, so the first build after the upgrade looks the same with either key. Pinning that build's keys would
 refuse the revert to the right key, which is the only way to read those fields again.

@@ -159,7 +159,7 @@ public final class Format<T> {
       Residuals residuals = new Residuals(envelope, envelope.getVersion());
       for (int index = storedIndex; index < getNewestIndex(); index++) {
         Conversion up = upConversions.get(index);
-        value = up.target().applyDefaults(residuals.convertAndMerge(up, value));
+        value = up.target().applyDefaults(residuals.convertStored(up, value));
       }
       return (T) value;
     } catch (IOException | RuntimeException | StackOverflowError e) {
@@ -543,7 +543,7 @@ public final class Format<T> {
       UnknownFieldCheck.checkConversion(conversion, value);
     }
     Version.Encoded converted =
-        conversion.target().encodeConverted(residuals.convertAndMerge(conversion, value));
+        conversion.target().encodeConverted(residuals.convertStored(conversion, value));
     residuals.recordLoss(conversion, value, converted.value());
     return converted;
   }

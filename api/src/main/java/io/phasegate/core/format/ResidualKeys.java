@@ -27,6 +27,9 @@ final class ResidualKeys {
   /** Short keys, such as small numbers, often equal the value of an unrelated field. */
   private static final int MIN_INFERRED_KEY_LENGTH = 3;
 
+  /** One element often names a deleted one, as a reply names its parent. */
+  private static final int MIN_MATCHED_ELEMENT_COUNT = 2;
+
   private ResidualKeys() {}
 
   /** Returns the keys of {@code version} if {@code fields} may depend on them. */
@@ -67,6 +70,66 @@ final class ResidualKeys {
               .forEach(list -> keys.put(list.getKey(), key));
         });
     return version.withListKeys(keys);
+  }
+
+  /**
+   * Throws if a list of a residual without keys seems to have had another key than the declared
+   * one. Its elements may also have been replaced by others that name them, so neither merge is
+   * safe.
+   */
+  static void checkKeysUnchanged(Conversion conversion, Object sourceValue, ResidualData data)
+      throws IOException {
+    Version version = conversion.target();
+    if (data.hasListKeys()
+        || !Residuals.isReleased(data)
+        || data.getFieldsCount() < MIN_MATCHED_ELEMENT_COUNT
+        || version.getListKeys().isEmpty()) {
+      return;
+    }
+    ValueNode root = new ValueNode(version.shape(), conversion.convertForward(sourceValue));
+    Map<List<String>, Set<String>> segmentsByList = new LinkedHashMap<>();
+    for (ResidualField field : data.getFieldsList()) {
+      List<String> path = field.getPathList();
+      for (int depth = 0; depth < path.size() - 1; depth++) {
+        ValueNode node = root.findNode(path.subList(0, depth));
+        if (node != null && node.getShape() instanceof ListShape list && list.isKeyed()) {
+          segmentsByList
+              .computeIfAbsent(path.subList(0, depth), unused -> new HashSet<>())
+              .add(path.get(depth));
+        }
+      }
+    }
+    for (Map.Entry<List<String>, Set<String>> list : segmentsByList.entrySet()) {
+      String otherKey =
+          findOtherKey(Objects.requireNonNull(root.findNode(list.getKey())), list.getValue());
+      if (otherKey != null) {
+        throw new IOException(
+            "release 0.2.0 or an earlier one stored fields of list=%s in version=%d that fit keyField=%s, and not the declared key; keep that key until the contract, or put or delete the record"
+                .formatted(
+                    ValuePatterns.findPattern(root, list.getKey()), version.number(), otherKey));
+      }
+    }
+  }
+
+  /** Returns a field that identifies each element and fits all {@code segments}, unlike the key. */
+  private static @Nullable String findOtherKey(ValueNode list, Set<String> segments) {
+    ListShape shape = (ListShape) list.getShape();
+    Set<String> declaredHashes = shape.toEntries(list.getValue()).keySet();
+    if (segments.size() < MIN_MATCHED_ELEMENT_COUNT
+        || !Collections.disjoint(segments, declaredHashes)) {
+      return null;
+    }
+    for (StructShape.Field field : ((StructShape) shape.element()).getFields()) {
+      Set<String> hashes =
+          field.shape() instanceof Shape.Scalar ? listHashes(field, list.getValue()) : Set.of();
+      // A field that has the key of a present element is a reference, such as that to a parent.
+      if (hashes.size() == declaredHashes.size()
+          && hashes.containsAll(segments)
+          && Collections.disjoint(hashes, declaredHashes)) {
+        return field.name();
+      }
+    }
+    return null;
   }
 
   /** Releases up to 0.2.0 did not store the keys, but the hashes in the paths can reveal them. */

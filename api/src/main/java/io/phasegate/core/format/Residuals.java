@@ -75,6 +75,19 @@ final class Residuals {
   }
 
   /**
+   * Like {@link #convertAndMerge}, for a read or a conversion, which unlike a put must not lose the
+   * fields of a list whose key has changed.
+   */
+  Object convertStored(Conversion conversion, Object sourceValue) throws IOException {
+    Residual residual = findResidual(conversion.target().number());
+    ResidualData data = parseData(residual);
+    ResidualKeys.checkKeysUnchanged(conversion, sourceValue, data);
+    Object merged = conversion.convertAndMerge(sourceValue, data);
+    residuals.remove(residual);
+    return merged;
+  }
+
+  /**
    * Like {@link #convertAndMerge}, without the fields that would change {@code written} in a read.
    */
   Object convertWritten(Conversion down, Object written) throws IOException {

@@ -13,10 +13,12 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.Residual;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -123,15 +125,59 @@ class ListKeyTest {
 
   @Test
   @ExpectedToFail("a residual of release 0.2.0 does not name the key of its paths")
-  void mergesReleasedResidualOfBuildWithAnotherKey() {
+  void mergesReleasedResidualOfOneElementOfBuildWithAnotherKey() {
+    Cart written = new Cart(CART.lines().subList(0, 1));
     Envelope stored =
-        createUpgrade("sku", line -> null).newBuild().encode(CART, States.ONLY_V1, null);
+        createUpgrade("sku", line -> null).newBuild().encode(written, States.ONLY_V1, null);
 
     assertThat(
             createUpgrade("offerId", line -> null)
                 .newBuild()
                 .decode(Upgrade.toReleasedForm(stored)))
-        .isEqualTo(CART);
+        .isEqualTo(written);
+  }
+
+  @Test
+  void refusesToReadOrConvertReleasedResidualOfBuildWithAnotherKey() {
+    Format<Cart> earlier = createUpgrade("sku", line -> null).newBuild();
+    Format<Cart> hotfix = createUpgrade("offerId", line -> null).newBuild();
+    Envelope stored = Upgrade.toReleasedForm(earlier.encode(CART, States.ONLY_V1, null));
+
+    for (Runnable operation :
+        List.<Runnable>of(
+            () -> hotfix.decode(stored),
+            () -> hotfix.convert(stored, States.SWITCHED),
+            () -> hotfix.convertForStaging(stored, States.CONTRACTED))) {
+      assertThatThrownBy(operation::run)
+          .hasMessageContainingAll("CONVERSION_FAILED", "list=lines", "keyField=sku");
+    }
+    assertThat(earlier.decode(stored)).isEqualTo(CART);
+    for (FormatState state : List.of(States.ONLY_V1, States.SWITCHED)) {
+      assertThat(hotfix.decode(hotfix.encode(CART, state, stored))).isEqualTo(CART);
+      assertThat(
+              hotfix.decode(
+                  hotfix.addHiddenFields(hotfix.encode(CART, state, null), state, stored)))
+          .isEqualTo(CART);
+    }
+  }
+
+  @Test
+  void readsReleasedListWhoseElementsMentionDeletedAndPresentOnes() {
+    Upgrade<OldCart, Cart> upgrade = createUpgrade("sku", line -> null);
+    for (String mention : Arrays.asList(null, "bulb")) {
+      Envelope stored =
+          upgrade.writeThenEdit(
+              CART,
+              new OldCart(
+                  List.of(
+                      new OldLine("bulb", "lamp", 1),
+                      new OldLine("lid", "mug", 1),
+                      new OldLine("rug", mention, 1))));
+
+      assertThat(upgrade.newBuild().decode(Upgrade.toReleasedForm(stored)).lines())
+          .extracting(Line::note)
+          .containsExactly("", "", "");
+    }
   }
 
   @Test
