@@ -8,7 +8,9 @@ A read returns an extension as an unknown field. After `setExtension`, the messa
 **Failed attempts**, found by an independent tester (a model) of the fix. Omitting the copy of a message lost fields (`merged-extension-loses-fields`). Refusing every extension
 broke the programs that parse their reads with a registry (`extension-write-refused`).
 
-**Still open.** Without that parse, `getExtension` returns the default; the test is expected to fail. Extensions are usually declared in files that the message's descriptor does not name,
-so the codec needs a registry from the application, and the comparison and the merge know only declared fields.
+**`getExtension`.** The result of a read is parsed again with the extensions that the message's file and its imports declare, unless that would change the stored fields, as for a number that a former type held wider.
+Parsing in the codec was rejected: the merge knows only declared fields, and a converter that copies field by field keeps an extension only while it is an unknown field.
 
-**Cost.** A type with an extension range is rebuilt in each encoding. **Test.** `ProtobufExtensionTest`.
+**No fix is possible** for an extension in a file that imports the message's, without a registry from the application: a descriptor does not name those files, and their classes need not be loaded. That test is expected to fail.
+
+**Cost.** A type with an extension range is rebuilt in each encoding, and a read of an extension parses three more times. **Test.** `ProtobufExtensionTest`.

@@ -161,7 +161,7 @@ public final class Format<T> {
         Conversion up = upConversions.get(index);
         value = up.target().applyDefaults(residuals.convertStored(up, value));
       }
-      return (T) value;
+      return (T) versions.get(getNewestIndex()).parseExtensions(value);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(envelope.getVersion(), getNewestVersion(), e);
     }

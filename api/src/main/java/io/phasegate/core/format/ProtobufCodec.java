@@ -2,6 +2,7 @@ package io.phasegate.core.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.ExtensionRegistry;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
   private final ProtobufShapes shapes;
   private final boolean hasPlainType;
   private final boolean isExtendable;
+  private final ExtensionRegistry extensions;
 
   private ProtobufCodec(T defaultInstance, ProtobufShapes shapes) {
     super(shapes.getShape(defaultInstance));
@@ -24,6 +26,10 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
             && ProtobufLosses.isPlainType(defaultInstance.getDescriptorForType(), new HashSet<>());
     this.isExtendable =
         ProtobufExtensions.isExtendable(defaultInstance.getDescriptorForType(), new HashSet<>());
+    this.extensions =
+        isExtendable
+            ? ProtobufExtensions.createRegistry(defaultInstance.getDescriptorForType())
+            : ExtensionRegistry.getEmptyRegistry();
   }
 
   public static <T extends Message> ProtobufCodec<T> of(T defaultInstance) {
@@ -47,6 +53,21 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
     return hasPlainType
         && value.isInitialized()
         && !ProtobufLosses.mayHaveReplacedSurrogate(payload);
+  }
+
+  /** Returns {@code value} with the known extensions among its unknown fields parsed. */
+  Message parseExtensions(Message value) {
+    if (!isExtendable || !UnknownFields.hasAnyField((StructShape) getShape(), value)) {
+      return value;
+    }
+    return Trial.runOrElse(
+        () -> {
+          ByteString payload = ProtobufExtensions.removeReplacedCopies(value).toByteString();
+          Message parsed = defaultInstance.getParserForType().parseFrom(payload, extensions);
+          // No fingerprint covers an extension, so another build may have stored a wider type.
+          return decode(parsed.toByteString()).equals(decode(payload)) ? parsed : value;
+        },
+        value);
   }
 
   Message.Builder createBuilder() {

@@ -2,13 +2,17 @@ package io.phasegate.core.format;
 
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.ExtensionRegistry;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The extensions of a proto2 message, which a read returns as unknown fields. */
+/** The extensions of a proto2 message, which conversions and merges treat as unknown fields. */
 final class ProtobufExtensions {
   private ProtobufExtensions() {}
 
@@ -21,6 +25,34 @@ final class ProtobufExtensions {
                     field ->
                         field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                             && isExtendable(field.getMessageType(), visitedTypes)));
+  }
+
+  /** Returns the extensions that the file of {@code type} and its imports declare. */
+  static ExtensionRegistry createRegistry(Descriptor type) {
+    ExtensionRegistry registry = ExtensionRegistry.newInstance();
+    addFile(registry, type.getFile(), new HashSet<>());
+    return registry.getUnmodifiable();
+  }
+
+  private static void addFile(
+      ExtensionRegistry registry, FileDescriptor file, Set<FileDescriptor> visitedFiles) {
+    if (visitedFiles.add(file)) {
+      addScope(registry, file.getExtensions(), file.getMessageTypes());
+      file.getDependencies().forEach(imported -> addFile(registry, imported, visitedFiles));
+    }
+  }
+
+  private static void addScope(
+      ExtensionRegistry registry, List<FieldDescriptor> extensions, List<Descriptor> nestedTypes) {
+    for (FieldDescriptor extension : extensions) {
+      if (extension.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+        // getExtension converts a dynamic message to its generated class.
+        registry.add(extension, DynamicMessage.getDefaultInstance(extension.getMessageType()));
+      } else {
+        registry.add(extension);
+      }
+    }
+    nestedTypes.forEach(type -> addScope(registry, type.getExtensions(), type.getNestedTypes()));
   }
 
   /**

@@ -136,6 +136,13 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
         : Trial.runOrElse(() -> FieldPatch.applyFields(shape, decoded, emptyFields), decoded);
   }
 
+  /** Returns the result of a read in the form that the application gets. */
+  Object parseExtensions(Object value) {
+    return (Codec<?>) codec instanceof ProtobufCodec<?> protobuf
+        ? protobuf.parseExtensions((Message) value)
+        : value;
+  }
+
   /** Returns whether the codec stores each field of a value as it is, and nothing else. */
   boolean isExact() {
     return isProtobuf() || shape.codec() instanceof DirectJsonCodec;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ExtensionRegistry;
+import com.google.protobuf.UnknownFieldSet;
 import io.phasegate.core.format.ExtensionMessages.Parcel;
+import io.phasegate.protocol.Envelope;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,8 @@ class ProtobufExtensionTest {
             .setExtension(ExtensionMessages.grams, 1)
             .setExtension(ExtensionMessages.labels, List.of("fragile"))
             .build();
-    Parcel.Builder edited = writeAndRead(part.toBuilder().addParts(part)).toBuilder();
+    Parcel.Builder edited =
+        Parcel.parseFrom(part.toBuilder().addParts(part).build().toByteString()).toBuilder();
     edited.setExtension(ExtensionMessages.grams, 2).addExtension(ExtensionMessages.labels, "cold");
     edited.setParts(0, edited.getParts(0).toBuilder().setExtension(ExtensionMessages.grams, 3));
 
@@ -36,9 +39,14 @@ class ProtobufExtensionTest {
   }
 
   @Test
-  void refusesMessageExtensionBesideItsUnknownCopy() {
+  void refusesMessageExtensionBesideItsUnknownCopy() throws IOException {
     Parcel outer = Parcel.newBuilder().setId("box").build();
-    Parcel read = writeAndRead(Parcel.newBuilder().setExtension(ExtensionMessages.outer, outer));
+    Parcel read =
+        Parcel.parseFrom(
+            Parcel.newBuilder()
+                .setExtension(ExtensionMessages.outer, outer)
+                .build()
+                .toByteString());
 
     assertThatThrownBy(
             () -> writeAndRead(read.toBuilder().setExtension(ExtensionMessages.outer, outer)))
@@ -46,12 +54,87 @@ class ProtobufExtensionTest {
   }
 
   @Test
-  @ExpectedToFail("the codec has no ExtensionRegistry")
   void readsExtensionWithoutParsingTheMessageAgain() {
     assertThat(
             writeAndRead(Parcel.newBuilder().setExtension(ExtensionMessages.grams, 1))
                 .getExtension(ExtensionMessages.grams))
         .isEqualTo(1);
+  }
+
+  @Test
+  void editsExtensionsOfEveryKindThatItReads() {
+    Parcel box = Parcel.newBuilder().setId("box").setExtension(ExtensionMessages.grams, 7).build();
+    Parcel written =
+        Parcel.newBuilder()
+            .addParts(box)
+            .setExtension(ExtensionMessages.grams, 1)
+            .addExtension(ExtensionMessages.labels, "fragile")
+            .setExtension(ExtensionMessages.outer, box)
+            .build();
+    Parcel read = writeAndRead(written.toBuilder());
+    assertThat(read).isEqualTo(written).hasSameHashCodeAs(written);
+    assertThat(written).isEqualTo(read);
+    assertThat(read.toBuilder().getExtension(ExtensionMessages.outer)).isEqualTo(box);
+
+    Parcel patch =
+        Parcel.newBuilder()
+            .setExtension(ExtensionMessages.outer, Parcel.newBuilder().setId("crate").build())
+            .build();
+    Parcel edited =
+        writeAndRead(
+            read.toBuilder()
+                .mergeFrom(patch)
+                .clearExtension(ExtensionMessages.grams)
+                .addExtension(ExtensionMessages.labels, "cold"));
+
+    assertThat(edited.hasExtension(ExtensionMessages.grams)).isFalse();
+    assertThat(edited.getExtension(ExtensionMessages.labels)).containsExactly("fragile", "cold");
+    assertThat(edited.getExtension(ExtensionMessages.outer))
+        .isEqualTo(box.toBuilder().setId("crate").build());
+    assertThat(edited.getParts(0).getExtension(ExtensionMessages.grams)).isEqualTo(7);
+  }
+
+  @Test
+  void keepsExtensionThatTheConvertersDoNotCopy() {
+    Format<Parcel> upgraded =
+        FORMAT.addVersion(
+            2,
+            ProtobufCodec.of(Parcel.getDefaultInstance()),
+            old -> Parcel.newBuilder().setId(old.getId()).addAllParts(old.getPartsList()).build(),
+            value ->
+                Parcel.newBuilder().setId(value.getId()).addAllParts(value.getPartsList()).build());
+    Parcel written =
+        Parcel.newBuilder().setId("box").setExtension(ExtensionMessages.grams, 1).build();
+    Envelope stored = FORMAT.encode(written, States.ONLY_V1, null);
+
+    Envelope rewritten = upgraded.encode(upgraded.decode(stored), States.ONLY_V1, stored);
+
+    assertThat(FORMAT.decode(rewritten)).isEqualTo(written);
+    assertThat(upgraded.decode(upgraded.convert(rewritten, States.CONTRACTED))).isEqualTo(written);
+  }
+
+  @Test
+  void keepsFieldThatItsExtensionWouldTruncate() {
+    UnknownFieldSet.Field wide = UnknownFieldSet.Field.newBuilder().addVarint(1L << 40).build();
+    Parcel.Builder written =
+        Parcel.newBuilder()
+            .setUnknownFields(
+                UnknownFieldSet.newBuilder()
+                    .addField(ExtensionMessages.GRAMS_FIELD_NUMBER, wide)
+                    .build());
+
+    assertThat(writeAndRead(written)).isEqualTo(written.build());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a descriptor does not name the files that import it",
+      withExceptions = AssertionError.class)
+  void readsExtensionThatAnotherFileDeclares() {
+    assertThat(
+            writeAndRead(Parcel.newBuilder().setExtension(CustomsMessages.tariff, "tea"))
+                .getExtension(CustomsMessages.tariff))
+        .isEqualTo("tea");
   }
 
   private static Parcel writeAndRead(Parcel.Builder parcel) {
