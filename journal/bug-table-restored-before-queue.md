@@ -21,8 +21,7 @@ that touched one stored range overwrote each other's union. The second fault was
 
 **Limit.** If only some table shards are recovered, an intact one still knows the message as settled. The outcome is then that of recovering those shards alone.
 
-**Open.** Another independent tester (a model) showed that this order still loses the follow-ups in the backup's outbox: the restored table relays them to the running queue, and deletes them.
-Keeping them would need a second copy of the outbox until an unknown later restore. That was not built. `deliversFollowUpOfBackupWhoseTableIsRestoredFirst` is expected to fail.
+The follow-ups of the backup have [their own fix](bug-table-restore-loses-follow-ups.md).
 
 **Tests.** `EarlierGenerationTest`: `handlesBacklogOfBackupWhoseTableIsRestoredBeforeItsQueue`, `runsEachStepOfBackupOnceInAnyOrderOfRestores`, `removesMarkersOfBacklogThatIsHandledAfterTableRestore`;
 `PostgresQueueRestoreTest.runsEachStepOnceIfTableIsRestoredBeforeQueue`.

@@ -47,6 +47,7 @@ final class ShardMaintenance {
   private final MarkerCleanup markerCleanup;
   private final int shard;
   private final Map<String, ExclusiveJob> jobs = new ConcurrentHashMap<>();
+  private final Map<String, OutboxRelay> relaysByFormat = new ConcurrentHashMap<>();
 
   /** Shared by the shards of the process. */
   private final Semaphore largeReplayPermits;
@@ -75,8 +76,8 @@ final class ShardMaintenance {
     this.shard = shard;
   }
 
-  void pollShard() {
-    pollPendingWork(this::startPendingWork);
+  void pollShard(OutboxRelay.Retention retention) {
+    pollPendingWork(work -> startPendingWork(work, retention));
   }
 
   /** Returns the failures that keep invalidations or follow-ups in this shard. */
@@ -160,7 +161,7 @@ final class ShardMaintenance {
     return invalidations.stream().mapToInt(PendingInvalidation::getKeysCount).sum();
   }
 
-  private void startPendingWork(ListPendingWorkResponse work) {
+  private void startPendingWork(ListPendingWorkResponse work, OutboxRelay.Retention retention) {
     pendingJobNames =
         Stream.concat(
                 pendingKeyCount > 0 ? Stream.of(INVALIDATION_JOB) : Stream.empty(),
@@ -169,7 +170,10 @@ final class ShardMaintenance {
     for (String format : work.getOutboxFormatsList()) {
       startJob(
           RELAY_JOB_PREFIX + format,
-          () -> new OutboxRelay(runner, stores, shard).relayStoredEntries(format));
+          () ->
+              relaysByFormat
+                  .computeIfAbsent(format, unused -> new OutboxRelay(runner, stores, shard))
+                  .relayStoredEntries(format, retention));
     }
     markerCleanup.startRound(work.getInboxSourcesList());
   }

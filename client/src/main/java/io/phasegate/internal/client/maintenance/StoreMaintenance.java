@@ -4,6 +4,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.cache.CacheQuorum;
 import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.internal.client.queue.OutboxRelay;
 import io.phasegate.internal.protocol.StoreError;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
@@ -44,12 +45,13 @@ public final class StoreMaintenance implements AutoCloseable {
   }
 
   /** Starts the work, of which there is none without a table. The caller closes {@code stores}. */
-  public static StoreMaintenance start(Environment environment, Stores stores) {
+  public static StoreMaintenance start(
+      Environment environment, Stores stores, OutboxRelay.Retention retention) {
     OperationRunner runner = OperationRunner.createWithoutSession(environment);
     StoreMaintenance maintenance = new StoreMaintenance(runner, stores);
     if (stores.getAll().containsKey(StoreKind.TABLE)) {
       maintenance.scheduleShards(
-          runner, stores, MIN_POLL_SPACING_MILLIS, ShardMaintenance::pollShard);
+          runner, stores, MIN_POLL_SPACING_MILLIS, shard -> shard.pollShard(retention));
     }
     return maintenance;
   }

@@ -19,8 +19,10 @@ import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.VersionLayout;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the outbox entries of one table shard to the queue. An entry's message ID derives from its
@@ -31,12 +33,22 @@ import java.util.concurrent.CompletableFuture;
  * commit or its enqueue. An entry that remains is relayed again.
  */
 public final class OutboxRelay {
+  /** Decides which entries stay in the outbox after the queue has accepted them. */
+  public interface Retention {
+    /** Completes with the sequence below which the entries of {@code format} stay, or with 0. */
+    CompletableFuture<Long> getSequenceEnd(String format);
+  }
+
   private static final int PAGE_ENTRY_COUNT = 256;
+  private static final long RETAINED_RELAY_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final OperationRunner runner;
   private final TableStore table;
   private final QueueStore queue;
   private final int shard;
+
+  /** When this instance last relayed a retained entry. */
+  private volatile @Nullable Long retainedRelayNanos;
 
   public OutboxRelay(OperationRunner runner, Stores stores, int shard) {
     this.runner = runner;
@@ -49,10 +61,17 @@ public final class OutboxRelay {
    * Relays, without a codec, the entries of {@code format} that have the write version or are
    * exempt. The others wait for the backfill. Moving one unconverted could take it from a table
    * shard that has not yet been counted to a queue shard that has counted zero, and the contract
-   * would miss it.
+   * would miss it. Repeats the relay of retained entries every 10 s, so use one instance per
+   * format.
    */
-  public CompletableFuture<Void> relayStoredEntries(String format) {
-    return relayPages(format, 0);
+  public CompletableFuture<Void> relayStoredEntries(String format, Retention retention) {
+    Long relayNanos = retainedRelayNanos;
+    if (relayNanos == null
+        || runner.getEnvironment().getMonotonicNanos() - relayNanos
+            >= RETAINED_RELAY_INTERVAL_NANOS) {
+      return relayPages(format, 0, retention);
+    }
+    return retention.getSequenceEnd(format).thenCompose(end -> relayPages(format, end, retention));
   }
 
   /**
@@ -110,7 +129,7 @@ public final class OutboxRelay {
             .build());
   }
 
-  private CompletableFuture<Void> relayPages(String format, long minSequence) {
+  private CompletableFuture<Void> relayPages(String format, long minSequence, Retention retention) {
     return runner
         .run(
             attempt ->
@@ -124,13 +143,13 @@ public final class OutboxRelay {
               }
               long nextSequence = page.getEntries(page.getEntriesCount() - 1).getSequence() + 1;
               CompletableFuture<Void> relayed =
-                  CompletableFuture.allOf(
-                      page.getEntriesList().stream()
-                          .map(entry -> relayStoredEntry(listing.getKey(), entry))
-                          .toArray(CompletableFuture<?>[]::new));
+                  // After the listing, which may be the first since a recovery.
+                  retention
+                      .getSequenceEnd(format)
+                      .thenCompose(retainedEnd -> relayPage(listing.getKey(), page, retainedEnd));
               // An entry that the queue refuses must not hide the pages behind it.
               return relayed
-                  .handle((unused, error) -> relayPages(format, nextSequence))
+                  .handle((unused, error) -> relayPages(format, nextSequence, retention))
                   .thenCompose(remainder -> CompletableFuture.allOf(relayed, remainder));
             });
   }
@@ -152,7 +171,21 @@ public final class OutboxRelay {
             .build());
   }
 
-  private CompletableFuture<Empty> relayStoredEntry(long generation, OutboxEntry entry) {
+  private CompletableFuture<Void> relayPage(
+      long generation, ListOutboxResponse page, long retainedEnd) {
+    return CompletableFuture.allOf(
+        page.getEntriesList().stream()
+            .map(entry -> relayStoredEntry(generation, entry, entry.getSequence() < retainedEnd))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Empty> retainEntry() {
+    retainedRelayNanos = runner.getEnvironment().getMonotonicNanos();
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> relayStoredEntry(
+      long generation, OutboxEntry entry, boolean isRetained) {
     OutboxMessage message = entry.getMessage();
     return runInGeneration(
         generation,
@@ -162,7 +195,10 @@ public final class OutboxRelay {
                     attempt.getFormatState(message.getFormat()).getWriteVersion())
                 ? enqueueEntry(attempt, entry.getWriterId(), entry.getSequence(), message)
                     .thenCompose(
-                        unused -> removeEntry(attempt, message.getFormat(), entry.getSequence()))
+                        unused ->
+                            isRetained
+                                ? retainEntry()
+                                : removeEntry(attempt, message.getFormat(), entry.getSequence()))
                 : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
   }
 

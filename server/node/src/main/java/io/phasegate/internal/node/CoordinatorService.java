@@ -4,6 +4,7 @@ import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.maintenance.StoreMaintenance;
 import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.internal.coordinator.CoordinatorNode;
+import io.phasegate.internal.coordinator.recovery.OutboxRetention;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
@@ -35,7 +36,9 @@ public final class CoordinatorService {
         raftOptions,
         termListener.andThen(
             term -> {
-              StoreMaintenance maintenance = StoreMaintenance.start(context.environment(), stores);
+              StoreMaintenance maintenance =
+                  StoreMaintenance.start(
+                      context.environment(), stores, new OutboxRetention(term)::getSequenceEnd);
               term.setMaintenanceErrors(maintenance::listErrors);
               term.addEndListener(maintenance::close);
             }));

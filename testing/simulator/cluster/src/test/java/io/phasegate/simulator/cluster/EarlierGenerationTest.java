@@ -8,6 +8,7 @@ import io.phasegate.client.queue.Message;
 import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.ListPendingWorkRequest;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
 import java.time.Duration;
 import java.util.Collections;
@@ -168,13 +169,63 @@ class EarlierGenerationTest extends RecoveryFixture {
   }
 
   @Test
-  @ExpectedToFail("The restored table relays its outbox to the queue that is then replaced")
   void deliversFollowUpOfBackupWhoseTableIsRestoredFirst() {
     assertThat(countFollowUpsAfterRestores(List.of("table", "queue"))).isOne();
   }
 
-  /** Restores {@code groups} in order, from a backup whose table has one follow-up to relay. */
+  @Test
+  @ExpectedToFail("An application could run the follow-up's steps, so the table does not retain it")
+  void deliversFollowUpOfBackupWhoseTableIsRestoredFirstWhileApplicationRuns() {
+    Map<String, SimulatedDisk> images = createBackupWithFollowUp();
+    new Worker<>(DUAL_BUILD);
+
+    assertThat(countFollowUpsAfterRestores(images, List.of("table", "queue"))).isOne();
+  }
+
+  @Test
+  void retainsFollowUpOfBackupThroughRestartOfCoordinator() {
+    Map<String, SimulatedDisk> images = createBackupWithFollowUp();
+    recoverFromImage("table", images.get("table"));
+
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(countFollowUpsAfterRestores(images, List.of("queue"))).isOne();
+  }
+
+  /** The application can stop before the coordinator's next poll. */
+  @Test
+  void runsStepOfFollowUpOnceIfApplicationHandlesItBetweenTheRestores() {
+    Map<String, SimulatedDisk> images = createBackupWithFollowUp();
+    recoverFromImage("table", images.get("table"));
+    Worker<Payment> first = new Worker<>(DUAL_BUILD);
+    first.handleNextMessage(
+        first.receipts,
+        OPTIONS,
+        message ->
+            message.runOnceAsync("bob", transaction -> first.addToBalance(transaction, "bob", 1)));
+    first.stop();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(countRecords(StoreKind.TABLE, FORMAT).values()).allMatch(count -> count == 0);
+    assertThat(countFollowUpsAfterRestores(images, List.of("queue"))).isZero();
+    assertThat(new Worker<>(DUAL_BUILD).getBalance("bob")).isOne();
+  }
+
   private long countFollowUpsAfterRestores(List<String> groups) {
+    return countFollowUpsAfterRestores(createBackupWithFollowUp(), groups);
+  }
+
+  private long countFollowUpsAfterRestores(Map<String, SimulatedDisk> images, List<String> groups) {
+    for (String group : groups) {
+      recoverFromImage(group, images.get(group));
+      simulation.runFor(Duration.ofSeconds(30));
+    }
+    return countPendingMessages("receipts");
+  }
+
+  /** Returns the images of a backup whose table has one follow-up to relay. No application runs. */
+  private Map<String, SimulatedDisk> createBackupWithFollowUp() {
     worker.enqueuePayments(List.of(PAYMENT));
     CompletableFuture<Message<Payment>> delivered = new CompletableFuture<>();
     worker.payments.consumeAsync(
@@ -198,12 +249,7 @@ class EarlierGenerationTest extends RecoveryFixture {
     worker.process.kill();
     queueNodes.forEach(node -> node.getProcess().resume());
     waitUntil(() -> countPendingMessages("receipts") == 1);
-
-    for (String group : groups) {
-      recoverFromImage(group, images.get(group));
-      simulation.runFor(Duration.ofSeconds(30));
-    }
-    return countPendingMessages("receipts");
+    return images;
   }
 
   @Test
