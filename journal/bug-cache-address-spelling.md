@@ -6,8 +6,11 @@ Found by an independent tester (a model), area operator's tools. Cases: `upgrade
 
 **Fix.** If the texts differ, the peer asks the node at the member's address for its own (`cache.getAddress`), and accepts the sender if that is the sender's. The node finds itself in the map the same way.
 
+**A second fault,** which a model read from the code: a call to the member's address that failed counted as "not a member". So a restarted replica that its peers could not reach was still ready while empty.
+That address must now fail twice, a second apart, while the sender's own address answers. Otherwise the sender waits.
+
 **Rejected.** Resolving the names: each host can resolve them differently, and one node can have several IP addresses.
 
-**Cost.** A replacement is ready up to 2 s later.
+**Cost.** A replacement is ready up to 4 s later, and only if its peers reach it.
 
-**Test.** `CacheCommandsTest.keepsEntriesThroughRollingChangeOfAddressSpelling`.
+**Tests.** `CacheCommandsTest.keepsEntriesThroughRollingChangeOfAddressSpelling`, `CacheCopyTest.replicaAtUnknownAddressIsUnreadyWhileItsPeersReachNeitherAddress`.

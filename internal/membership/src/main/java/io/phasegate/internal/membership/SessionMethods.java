@@ -1,5 +1,7 @@
 package io.phasegate.internal.membership;
 
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.StringValue;
 import io.phasegate.internal.protocol.DelegatedProbe;
 import io.phasegate.internal.protocol.DeregisterRequest;
 import io.phasegate.internal.protocol.Directive;
@@ -98,6 +100,18 @@ public final class SessionMethods {
   public static final RpcMethod<Empty, Empty> CHECK_PEER =
       new RpcMethod<>(
           207, "session.checkPeer", Empty.parser(), Empty.parser(), Priority.CONTROL, MEMBER_ROLES);
+
+  /**
+   * Returns whether the node with the given ID is no member, or is silent for a session timeout.
+   */
+  public static final RpcMethod<StringValue, BoolValue> IS_NODE_STOPPED =
+      new RpcMethod<>(
+          208,
+          "session.isNodeStopped",
+          StringValue.parser(),
+          BoolValue.parser(),
+          Priority.CONTROL,
+          Set.of(Role.NODE));
 
   private SessionMethods() {}
 }

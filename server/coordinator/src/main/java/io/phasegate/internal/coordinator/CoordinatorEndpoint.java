@@ -1,5 +1,6 @@
 package io.phasegate.internal.coordinator;
 
+import com.google.protobuf.BoolValue;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.store.CacheStore;
@@ -78,6 +79,10 @@ final class CoordinatorEndpoint {
                   return Empty.getDefaultInstance();
                 }));
     handlers.register(SessionMethods.DEREGISTER, (peer, request) -> deregisterMember(request));
+    handlers.register(
+        SessionMethods.IS_NODE_STOPPED,
+        (peer, nodeId) ->
+            replica.queryLeader(leader -> BoolValue.of(leader.isNodeStopped(nodeId.getValue()))));
 
     handlers.register(AdminMethods.EXECUTE, (peer, command) -> executeCommand(command));
     handlers.register(

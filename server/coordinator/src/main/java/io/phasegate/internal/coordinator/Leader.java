@@ -204,6 +204,10 @@ final class Leader implements MembershipListener, AutoCloseable {
         .build();
   }
 
+  boolean isNodeStopped(String nodeId) {
+    return connections.isNodeStopped(nodeId);
+  }
+
   MemberList listMembers() {
     return MemberList.newBuilder()
         .addAllMembers(

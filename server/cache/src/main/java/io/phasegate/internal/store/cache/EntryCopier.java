@@ -62,6 +62,7 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
   private final ReplicaAdmission admission;
+  private final StoppedPeers stoppedPeers;
 
   /** The keys whose entries a removal in transit may replace, to be fetched again. */
   private final List<CopiedKey> pendingKeys = new ArrayList<>();
@@ -89,6 +90,7 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
       StartNumbers startNumbers,
       ReplicaAdmission admission) {
     this.admission = admission;
+    this.stoppedPeers = new StoppedPeers(context, channels);
     this.context = context;
     this.eventLoop = eventLoop;
     this.peers = peers;
@@ -374,7 +376,8 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
   }
 
   /**
-   * A firewall refuses connections too, so each other peer that runs must get a refusal as well.
+   * A firewall refuses connections too, so each other peer that runs must get a refusal as well,
+   * and the coordinator must not hear from {@code peer}.
    */
   @Override
   public CompletableFuture<Boolean> isRefusingConnections(NodeConfig peer) {
@@ -388,6 +391,11 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
                                 .map(other -> confirmRefusal(other, peer))
                                 .toList())
                         .thenApply(confirmations -> !confirmations.contains(false))
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            isRefused ->
+                isRefused
+                    ? stoppedPeers.confirmStop(peer.id())
                     : CompletableFuture.completedFuture(false));
   }
 
@@ -427,7 +435,13 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
     return channels
         .getChannel(getAddress(peer))
         .call(method, request, CALL_TIMEOUT)
-        .whenComplete((response, error) -> admission.recordAnswer(peer, error));
+        .whenComplete(
+            (response, error) -> {
+              admission.recordAnswer(peer, error);
+              if (error == null) {
+                stoppedPeers.recordAnswer(peer.id());
+              }
+            });
   }
 
   private Address getAddress(NodeConfig peer) {

@@ -7,6 +7,7 @@ import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.internal.store.driver.CacheMethods;
 import io.phasegate.protocol.CacheReplicaMap;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaAdmission {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** After a partition, a channel can fail its calls for this long. */
+  private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(1);
 
   /** A waiting replacement asks ten times a second. */
   private static final long WAIT_EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
@@ -119,7 +123,7 @@ final class ReplicaAdmission {
     if (isMember == null) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
-          "the peer is comparing address=%s with address=%s"
+          "the peer needs an answer from address=%s to compare it with address=%s"
               .formatted(claim.address(), memberAddress));
     } else if (!isMember) {
       throw createRefusal(request);
@@ -137,7 +141,39 @@ final class ReplicaAdmission {
     if (!pendingClaims.add(claim)) {
       return;
     }
-    readOwnAddress(claim.memberAddress())
+    readMemberAddress(claim, generation)
+        .thenApply(claim.address()::equals)
+        .exceptionallyCompose(error -> verifyClaimOfSilentMember(claim, generation))
+        .whenComplete(
+            (isMember, error) -> {
+              // Only the latest start at each address can still ask.
+              verdictsByClaim
+                  .keySet()
+                  .removeIf(each -> each.address().equals(claim.address()) && !each.equals(claim));
+              if (error == null) {
+                verdictsByClaim.put(claim, isMember);
+              }
+              pendingClaims.remove(claim);
+            });
+  }
+
+  /**
+   * The member's address may be another spelling of a sender that is paused or cut off. So its
+   * silence refutes {@code claim} only while the sender's address answers. Fails otherwise.
+   */
+  private CompletableFuture<Boolean> verifyClaimOfSilentMember(Claim claim, long generation) {
+    Address senderAddress = Address.parse(claim.address());
+    return readOwnAddress(senderAddress)
+        .thenCompose(unused -> Futures.createDelay(context.environment(), MAX_RECONNECT_DELAY))
+        .thenCompose(
+            unused ->
+                readMemberAddress(claim, generation)
+                    .handle((address, error) -> claim.address().equals(address))
+                    .thenCombine(readOwnAddress(senderAddress), (isMember, answer) -> isMember));
+  }
+
+  private CompletableFuture<String> readMemberAddress(Claim claim, long generation) {
+    return readOwnAddress(claim.memberAddress())
         .whenComplete(
             (address, error) -> {
               long endNanos = context.environment().getMonotonicNanos() + WAIT_EXPIRY_NANOS;
@@ -145,12 +181,6 @@ final class ReplicaAdmission {
                 waiting =
                     new WaitingReplacement(claim.nodeId(), claim.address(), generation, endNanos);
               }
-              // Only the latest start at each address can still ask.
-              verdictsByClaim
-                  .keySet()
-                  .removeIf(each -> each.address().equals(claim.address()) && !each.equals(claim));
-              verdictsByClaim.put(claim, claim.address().equals(address));
-              pendingClaims.remove(claim);
             });
   }
 

@@ -81,6 +81,16 @@ public final class ConnectionTable {
     return true;
   }
 
+  /** Returns whether no member of {@code nodeId} was heard within the session timeout. */
+  public boolean isNodeStopped(String nodeId) {
+    long nowNanos = term.getNowNanos();
+    return connections.values().stream()
+        .filter(connection -> connection.member.isNode())
+        .filter(connection -> connection.member.identity().getInstance().equals(nodeId))
+        .allMatch(
+            connection -> connection.getSilence(nowNanos).compareTo(timing.sessionTimeout()) >= 0);
+  }
+
   public void checkTimeouts() {
     long nowNanos = term.getNowNanos();
     long suspicionTimeoutNanos = timing.getSuspicionTimeout().toNanos();

@@ -33,7 +33,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts and replacements of cache replicas after one of them has been silent. */
 class CacheCopyTest extends AccountFixture {
@@ -191,7 +190,6 @@ class CacheCopyTest extends AccountFixture {
   }
 
   @Test
-  @ExpectedToFail("A replica that every peer refuses cannot tell a firewall from stopped peers")
   void restartedReplicaWaitsForRunningPeersThatAreAllBehindRejectingFirewall() {
     setEntries();
     List.of("cache-1", "cache-3")
@@ -201,6 +199,52 @@ class CacheCopyTest extends AccountFixture {
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(cluster.getNode("cache-2").isReady()).isFalse();
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getNode("cache-2").isReady()).isFalse();
+  }
+
+  @Test
+  void restartedReplicaWaitsForRunningPeerThatRejectsBothOthers() {
+    setEntries();
+    List.of("cache-1", "cache-2")
+        .forEach(host -> simulation.getNetwork().rejectTraffic(host, "cache-3"));
+
+    cluster.getNode("cache-2").restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNode("cache-2").isReady()).isFalse();
+    endFaults();
+    restartReplicas();
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void restartedReplicaWithStoppedPeerKeepsServingWhenCoordinatorIsLost() {
+    cluster.getNode("cache-3").getProcess().kill();
+    restartNode("cache-2");
+
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNode("cache-2").isReady()).isTrue();
+    assertEntries(Optional.empty());
+  }
+
+  /** For the peers, it could be the member under another spelling of its address. */
+  @Test
+  void replicaAtUnknownAddressIsUnreadyWhileItsPeersReachNeitherAddress() {
+    setEntries();
+    cluster.getNode("cache-1").getProcess().kill();
+    List.of("cache-2", "cache-3")
+        .forEach(host -> simulation.getNetwork().rejectTraffic(host, "alias-1"));
+
+    SimulatedNode started = startReplacement("cache-1", "alias-1");
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(started.isReady()).isFalse();
+    endFaults();
+    assertThat(started.isReady()).isTrue();
   }
 
   @Test
