@@ -48,6 +48,7 @@ final class Delivery {
   private final Set<Integer> stepShards = new TreeSet<>();
   private final Set<Integer> failedShards = new TreeSet<>();
   private boolean earlierShardsKnown;
+  private boolean hasRefusedStep;
   private boolean ended;
 
   /**
@@ -206,6 +207,15 @@ final class Delivery {
    */
   synchronized void recordFailedShard(int shard) {
     failedShards.add(shard);
+  }
+
+  /** Records that the table has refused a step for a reason that is independent of the message. */
+  synchronized void recordRefusedStep() {
+    hasRefusedStep = true;
+  }
+
+  synchronized boolean hasRefusedStep() {
+    return hasRefusedStep;
   }
 
   Settlement.Builder createExtension() {

@@ -20,17 +20,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an exactly-once step, with a result of type {@code R} if it has a result format. */
 final class HandlerStep<R> {
-
-  private static final Set<ErrorCode> SHARD_ERROR_CODES =
-      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT, ErrorCode.OVERLOADED, ErrorCode.NOT_LEADER);
-
   private final QueueClient client;
   private final OperationRunner runner;
   private final Delivery delivery;
@@ -67,11 +62,29 @@ final class HandlerStep<R> {
         .measureLatency(OperationType.HANDLER_STEP, () -> runUnlessCommitted(body))
         .whenComplete(
             (result, error) -> {
-              if (error != null
-                  && SHARD_ERROR_CODES.contains(PhasegateException.from(error).getCode())) {
-                delivery.recordFailedShard(shard);
+              if (error != null) {
+                recordStepFailure(PhasegateException.from(error));
               }
             });
+  }
+
+  private void recordStepFailure(PhasegateException failure) {
+    if (failure.isRetryable()) {
+      delivery.recordFailedShard(shard);
+    }
+    // A lagging shard also refuses reads, although it accepts the fence of a delivery.
+    if (failure.getCode() == ErrorCode.LAGGING) {
+      delivery.recordRefusedStep();
+    }
+  }
+
+  /** The message itself can cause a timeout or a lost connection, so those use an attempt. */
+  private void recordCommitFailure(PhasegateException failure) {
+    if (failure.isRetryable()
+        && !failure.isOutcomeUnknown()
+        && failure.getCode() != ErrorCode.TIMEOUT) {
+      delivery.recordRefusedStep();
+    }
   }
 
   private CompletableFuture<Optional<R>> runUnlessCommitted(
@@ -151,6 +164,12 @@ final class HandlerStep<R> {
                   .addAllReadableResultVersions(getResultVersions());
               followUps.forEach(
                   followUp -> request.addOutboxMessages(followUp.encodeMessage(attempt)));
+            })
+        .whenComplete(
+            (response, error) -> {
+              if (error != null) {
+                recordCommitFailure(PhasegateException.from(error));
+              }
             });
   }
 

@@ -178,7 +178,7 @@ final class MessageReceiver<T> {
     return new DefaultMessage<>(client, delivery, value, delivery.getEnvelope().getVersion());
   }
 
-  /** Returns a message whose handler has not run, with no attempt used. */
+  /** Returns a message to its queue, with no attempt used. */
   private Settlement postponeMessage(Delivery delivery) {
     return delivery
         .endDelivery(Settlement.Action.RELEASE)
@@ -209,6 +209,9 @@ final class MessageReceiver<T> {
     }
     PhasegateException failure = PhasegateException.from(error);
     reportFailure(failure);
+    if (delivery.hasRefusedStep()) {
+      return postponeMessage(delivery);
+    }
     int attemptCount = delivery.getAttemptCount();
     if (attemptCount < options.maxAttempts()) {
       return delivery

@@ -3,15 +3,20 @@ package io.phasegate.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.client.Phasegate;
 import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.DeadLetters;
 import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.Table;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.LatencyReport;
 import io.phasegate.internal.runtime.Futures;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -276,6 +281,44 @@ class QueueConsumerTest extends QueueFixture {
     waitUntil(() -> countPendingMessages("payments") == 0);
 
     assertThat(worker.getBalance("alice")).isOne();
+  }
+
+  /** The table lacks the fence of a new format, and so accepts all but the calls of that format. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laggingTableUsesNoAttempt(boolean readsFirst) {
+    worker.enqueuePayments(List.of(PAYMENT));
+    simulation
+        .getNetwork()
+        .partitionHosts(
+            List.of("coordinator-1", "coordinator-2", "coordinator-3"),
+            List.of("table-1", "table-2", "table-3"));
+    Format<Amount> fee = Format.define("fee", 1, JsonCodec.of(Amount.class));
+    Phasegate client =
+        cluster
+            .startApplication("fees", builder -> builder.format(DUAL_BUILD).format(fee))
+            .client();
+    Table<Amount> fees = client.getTable(fee);
+    List<ErrorCode> errorCodes = new ArrayList<>();
+    client
+        .getQueue(DUAL_BUILD, "payments")
+        .consumeAsync(
+            OPTIONS.withMaxAttempts(2).withErrorListener(error -> errorCodes.add(error.getCode())),
+            message ->
+                message.runOnceAsync(
+                    "alice",
+                    transaction ->
+                        (readsFirst
+                                ? transaction.getAsync(fees, "alice")
+                                : CompletableFuture.allOf())
+                            .thenRun(() -> transaction.put(fees, "alice", new Amount(1)))));
+    simulation.runFor(Duration.ofMinutes(3));
+    assertThat(errorCodes).contains(ErrorCode.LAGGING);
+
+    simulation.getNetwork().healPartitions();
+    waitUntil(() -> countPendingMessages("payments") == 0);
+
+    assertThat(simulation.awaitResult(fees.getAsync("alice")).getOrThrow()).contains(new Amount(1));
   }
 
   @Test
