@@ -2,6 +2,7 @@ package io.phasegate.internal.redis;
 
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.runtime.Futures;
+import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.protocol.CopiedEntry;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
@@ -168,8 +169,15 @@ final class EntryRepairer {
   /** Like any write, the entry needs the write version. Otherwise it could follow a zero count. */
   private boolean canStore(FleetState fence, String format, List<CopiedEntry> entries) {
     CopiedEntry entry = entries.get(0);
-    if (!entry.hasEnvelope()
-        || entries.stream().anyMatch(other -> other.getRevision() != entry.getRevision())) {
+    if (!entry.hasEnvelope()) {
+      return false;
+    }
+    if (entries.stream().anyMatch(other -> other.getRevision() != entry.getRevision())) {
+      // The write may still reach the other peer, which does not change the first one's count.
+      if (entries.stream()
+          .anyMatch(other -> WriteOrders.compareOrders(other.getOrder(), entry.getOrder()) < 0)) {
+        checkedWriteCount = UNKNOWN_COUNT;
+      }
       return false;
     }
     FormatState formatState = fence.getFormatsOrDefault(format, FormatState.getDefaultInstance());

@@ -707,6 +707,22 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void repairsMissedEntryThatReachesSecondPeerAfterAPass() {
+    FleetState state = createState(2, 1, 1);
+    raiseAllFences(state);
+    waitUntilHealthContains(state, "healthy");
+    sendToShard(1, createWrite(1));
+    for (int pollCount = 0; pollCount < 40; pollCount++) {
+      restoreFence(0, state);
+      advanceTime(Duration.ofMillis(100));
+    }
+
+    sendToShard(2, createWrite(1));
+
+    waitForRepair(state, /* expectedRevision= */ 1);
+  }
+
+  @Test
   void copiesEntryThatOnePeerHasJustMissed() throws Exception {
     missWriteOnPeer(/* laterKeyCount= */ HISTORY_RECORD_COUNT);
 
