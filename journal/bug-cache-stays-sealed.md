@@ -10,4 +10,6 @@
 - **Rejected.** A timeout cannot lift the seal, because a replica does not know whether the next map was published. Clients that pass to the next generation alone would write beside those of the
   earlier one before a majority is sealed.
 - **Cost.** While the map is sealed, the group of the replaced node tolerates one failure less, a group of one serves nothing, and a restarted replica waits for the coordinator.
+- **Open.** That wait has no safe end: the failed attempt above is the fix for it. The peers' sealed map looks the same whether or not a successor was published, and the restarted replica may have been the only one of them that had it.
+  `replicaThatRestartsUnderSealedMapServesWithoutCoordinator` is expected to fail.
 - **Test.** `SealedCacheTest`. It replaces an expected failure of `BarrierTest`, which asked for an unsealed fence instead of served calls.

@@ -13,6 +13,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.internal.store.cache.CacheNode;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loses the coordinator in the middle of {@code cache replace}. */
 class SealedCacheTest extends AccountFixture {
@@ -57,6 +59,7 @@ class SealedCacheTest extends AccountFixture {
     application.put("cached", new AccountV1(2, "")).getOrThrow();
     assertThat(simulation.awaitResult(rows.getAsync("cached")).getOrThrow())
         .contains(new AccountV1(2, ""));
+    assertMapIsSealed();
 
     cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
     simulation.runFor(Duration.ofSeconds(20));
@@ -76,6 +79,21 @@ class SealedCacheTest extends AccountFixture {
 
     assertThat(simulation.awaitResult(cache.setAsync("key", new AccountV1(2, ""))))
         .isNotInstanceOf(WriteResult.Acknowledged.class);
+    assertMapIsSealed();
+  }
+
+  @Test
+  @ExpectedToFail("Its peers cannot tell whether the sealed map has a successor")
+  void replicaThatRestartsUnderSealedMapServesWithoutCoordinator() {
+    Cache<AccountV1> cache = startCache("web", OLD_BUILD);
+    setEntry(cache, new AccountV1(1, ""));
+    startReplacement();
+    sealWithoutPublication();
+
+    cluster.getNode("cache-1").restart();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(readEntry(cache)).contains(new AccountV1(1, ""));
   }
 
   @ParameterizedTest
@@ -160,6 +178,19 @@ class SealedCacheTest extends AccountFixture {
     simulation.runUntil(isSealed::get, Duration.ofSeconds(30));
     cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
     simulation.runFor(Duration.ofSeconds(1));
+    assertMapIsSealed();
+  }
+
+  private void assertMapIsSealed() {
+    for (int shard : List.of(0, 1)) {
+      CacheReplicaMap replicaMap =
+          simulation
+              .awaitResult(cluster.getStores().getCache().getRecoveryState(shard))
+              .getFence()
+              .getCacheReplicaMap();
+      assertThat(replicaMap.getSealed()).as("the map of shard=%d is sealed", shard).isTrue();
+      assertThat(replicaMap.getGeneration()).isZero();
+    }
   }
 
   private static AdminCommand.Builder createReplacement() {
