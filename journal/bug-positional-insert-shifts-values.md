@@ -9,14 +9,24 @@ Found by an independent tester (a model), area clients. Cases: `positional-inser
 **Fix.** The wrapper counts the values of such an `INSERT` or `MERGE`, and names that many of the build's columns. Both statements also recognize a partition.
 If the statement reaches a replaced column that is not the last, it is refused: its author may expect the new column in that position, and a column list would hide that mistake until the data is wrong.
 
-**What stays.** The text does not show the number of values of `SELECT *`, which is right as it is when its source is the table or a copy of it. A second tester (a model) found the shift also in a `DO` block, after DDL in the same string, and through a `LIKE` copy (`positional-insert-variants`). The wrapper does not parse
-the first, cannot resolve the names of the second in advance, and has no record of the third's origin. No further attempt was made. A `COPY` of a client without the library has every column.
-
 **Regression.** The list ignored `phasegate.versions`, and so shifted the values of a statement that had set an older version (`positional-insert-ignores-set-version`). The setting is now read when the statement is prepared. Its query also took the snapshot before a `SET TRANSACTION` in the same string, so the statements after one get no list.
 
-**Cost.** Two queries to prepare an `INSERT` without a column list, while one of the build's tables has a dropped column.
+`SELECT 1. FROM a, b` and `SELECT 1 AS distinct FROM a, b` were counted as two values, and failed with `42601` (`insertsNumberThatEndsWithDecimalPoint`).
 
-**Tests.** `BuildStatementsTest`, with expected failures for `SELECT *` and those three.
+## The forms that get no list
 
-Another independent tester (a model) showed more forms that still shift, which have no test of their own: `INSERT ... TABLE`, a parenthesized query after `WITH`, a preceding `SET`, and a string that contains `phasegate.versions`.
-The same tester saw `SELECT 1. FROM a, b` counted as two values, which failed with `42601`. That regression is fixed (`insertsNumberThatEndsWithDecimalPoint`).
+Further testers (models) showed the shift with `*` and `TABLE`, in a `DO` block, after DDL or `SET` in the same string, through a `LIKE` copy, and for a statement that was prepared before `SET phasegate.versions`
+(`positional-insert-variants`, `positional-insert-skipped-forms`). These are now refused. More rewriting was rejected, because a misjudged statement would then store wrong values instead of failing.
+
+- The wrapper cannot resolve names or the version ahead of the statements that change them. So a second comment describes each such `INSERT`, and the conversion trigger decides at the statement's first row.
+- `SELECT *` is right if its source has every column of the table, so refusing every asterisk would fail correct SQL. The wrapper counts the source's columns with `EXPLAIN` in a savepoint, or names the source table for the trigger to count.
+  A query with `LIMIT 0` would run a `DELETE` in its `WITH` clause. Planning it in the trigger was rejected, because a `SECURITY DEFINER` function would run its caller's text.
+- A copy has no trigger, so the process remembers the copies that it creates, and the wrapper refuses. Recognizing a copy by its columns would also refuse an archive table that keeps the dropped column.
+
+**What stays.** The catalog has no origin of a copy that a function or another process has created, and the text of a computed statement does not exist before it runs.
+
+**Cost.** While one of the build's tables has a dropped column: two queries to prepare an `INSERT` without a column list, up to three more if it has an asterisk, and a function call for each inserted row.
+A correct `INSERT` whose source can neither be planned by itself nor named, such as `SELECT * FROM unnest(?)` with a row type, needs a column list.
+
+**Tests.** `BuildStatementsTest.refusesInsertWhoseValuesWouldShift`, `runsInsertWhoseValuesKeepTheirColumns` and `refusesInsertThatWasPreparedForOtherVersion`.
+The expected failures are `insertsByPositionIntoCopyThatFunctionCreates` and `insertsByPositionInComputedStatement`.

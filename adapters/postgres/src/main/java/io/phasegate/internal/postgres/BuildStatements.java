@@ -13,12 +13,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.postgresql.core.BaseConnection;
-import org.postgresql.core.TransactionState;
 
 /** Adapts a build's SQL to tables that also have the columns of other versions. Thread-safe. */
 final class BuildStatements {
   final UndeclaredTables undeclaredTables;
   private final HiddenColumnNames hiddenColumns = new HiddenColumnNames();
+  private final TableCopies tableCopies = new TableCopies();
   private final Supplier<FleetState> state;
 
   BuildStatements(Supplier<FleetState> state) {
@@ -36,6 +36,13 @@ final class BuildStatements {
       undeclaredTables.recordReferences(
           TableReferences.listReferences(sql, statement.tokens()), versions.keySet());
     }
+    PositionalInserts inserts =
+        new PositionalInserts(sql, statements, connection, versions, tableCopies);
+    if (hiddenColumns.mayHaveDroppedColumns(state.get(), versions)) {
+      inserts.adaptStatements(
+          inserts.needsQueries()
+              && hiddenColumns.hasDroppedColumns(connection, state.get(), versions));
+    }
     if (statements.size() == 1) {
       Optional<String> replacement =
           TemporaryCopies.findReplacement(
@@ -46,19 +53,11 @@ final class BuildStatements {
         return new TaggedSql(comment + replacement.get(), Set.of(Property.MAY_WRITE));
       }
     }
-    String text = sql;
-    List<InsertColumnList.Insert> inserts = InsertColumnList.listInserts(sql, statements);
-    // The string itself can set another version.
-    if (!inserts.isEmpty()
-        && !sql.contains("phasegate.versions")
-        && connection.getTransactionState() != TransactionState.FAILED
-        && hiddenColumns.hasDroppedColumns(connection, state.get(), versions)) {
-      text = InsertColumnList.addColumnLists(text, inserts, connection, versions);
-    }
-    text = CopyColumnList.addColumnList(text, connection, versions);
-    return text.equals(sql)
-        ? StatementTagger.tagStatements(sql, statements, comment)
-        : StatementTagger.tagStatements(text, comment, standardConformingStrings);
+    String text = CopyColumnList.addColumnList(inserts.addColumnLists(), connection, versions);
+    return StatementTagger.tagStatements(
+        text,
+        text.equals(sql) ? statements : SqlLexer.splitStatements(text, standardConformingStrings),
+        index -> comment + inserts.formatComment(index));
   }
 
   private Set<String> listHiddenNames(String schema, String table, Map<String, Integer> versions) {

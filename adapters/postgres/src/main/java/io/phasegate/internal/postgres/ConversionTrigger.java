@@ -189,7 +189,9 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         formatValues("OLD."),
         formatValues("NEW."),
         formatWriterVersion(),
-        ViewInserts.formatConversions(groups) + String.join("\n", insertStatements),
+        formatPositionCheck(groups)
+            + ViewInserts.formatConversions(groups)
+            + String.join("\n", insertStatements),
         String.join("\n", updateStatements),
         unfilledColumns.stream()
             .map(ColumnPlan.Column::formatAssignment)
@@ -205,6 +207,26 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         createDeletedRows().formatStorage(),
         createDeletedRows().formatRestoration(),
         formatDeleteLocks());
+  }
+
+  /** Checks the INSERTs that {@link PositionalInserts} describes in the statement's comment. */
+  private static String formatPositionCheck(List<ColumnGroup> groups) {
+    if (groups.stream().allMatch(group -> group.dropped().isEmpty())) {
+      return "";
+    }
+    return groups.stream()
+        .map(
+            group ->
+                "CASE WHEN writer_version >= %d THEN %s ELSE %s END"
+                    .formatted(
+                        group.version(),
+                        ColumnPlan.formatNameArray(group.dropped()),
+                        ColumnPlan.formatNameArray(group.added())))
+        .collect(
+            Collectors.joining(
+                " || ",
+                "ignored := phasegate.check_positional_inserts(TG_RELID, writer_version, ",
+                ");\n"));
   }
 
   private String formatDeleteLocks() {

@@ -35,6 +35,26 @@ final class HiddenColumnNames {
     return names;
   }
 
+  /** Like {@link #hasDroppedColumns}, but with no query, and for every role. */
+  boolean mayHaveDroppedColumns(FleetState state, Map<String, Integer> versions) {
+    for (Map.Entry<String, Integer> build : versions.entrySet()) {
+      FormatState table =
+          state.getFormatsOrDefault(build.getKey(), FormatState.getDefaultInstance());
+      for (ColumnChange change : table.getColumnChangesList()) {
+        if (mayHaveDroppedColumns(build, change)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean mayHaveDroppedColumns(Map.Entry<String, Integer> build, ColumnChange change) {
+    return change.getVersion() <= build.getValue()
+        && change.getDroppedColumnsCount() > 0
+        && !contractedAttempts.contains(new Attempt(build.getKey(), change.getStartEpoch()));
+  }
+
   /**
    * Returns whether a table may still have a column that the build's version has dropped, and the
    * role can read the plans.
@@ -46,10 +66,7 @@ final class HiddenColumnNames {
       FormatState table =
           state.getFormatsOrDefault(build.getKey(), FormatState.getDefaultInstance());
       for (ColumnChange change : table.getColumnChangesList()) {
-        Attempt attempt = new Attempt(build.getKey(), change.getStartEpoch());
-        if (change.getVersion() > build.getValue()
-            || change.getDroppedColumnsCount() == 0
-            || contractedAttempts.contains(attempt)) {
+        if (!mayHaveDroppedColumns(build, change)) {
           continue;
         }
         if (!ColumnReadiness.canReadChanges(connection)) {
@@ -66,7 +83,7 @@ final class HiddenColumnNames {
             return true;
           }
         }
-        contractedAttempts.add(attempt);
+        contractedAttempts.add(new Attempt(build.getKey(), change.getStartEpoch()));
       }
     }
     return false;

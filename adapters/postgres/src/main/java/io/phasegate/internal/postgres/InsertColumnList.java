@@ -1,19 +1,17 @@
 package io.phasegate.internal.postgres;
 
 import static io.phasegate.internal.postgres.SqlLexer.getText;
+import static io.phasegate.internal.postgres.SqlLexer.skipGroup;
 
-import io.phasegate.internal.postgres.SqlLexer.LexedStatement;
 import io.phasegate.internal.postgres.SqlLexer.Token;
 import io.phasegate.internal.postgres.TableReferences.Reference;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.postgresql.core.BaseConnection;
 
 /**
@@ -21,10 +19,7 @@ import org.postgresql.core.BaseConnection;
  * build's version has dropped. This names the columns that those positions have after the contract.
  */
 final class InsertColumnList {
-  private static final String WRONG_VERSION = "PG011";
-  private static final Set<String> SCHEMA_COMMANDS = Set.of("CREATE", "ALTER", "DROP");
-  private static final Set<String> ENDING_SETTINGS =
-      Set.of("SEARCH_PATH", "TRANSACTION", "TRANSACTION_ISOLATION");
+  static final String WRONG_VERSION = "PG011";
   private static final Set<String> SELECT_LIST_ENDS =
       Set.of(
           "FROM WHERE GROUP HAVING WINDOW ORDER LIMIT OFFSET FETCH UNION INTERSECT EXCEPT ON RETURNING"
@@ -40,72 +35,71 @@ final class InsertColumnList {
         WHERE stage <> 'CONTRACTED' AND phasegate.find_sql_table(format) IN (to_regclass(%2$s), pg_partition_root(to_regclass(%2$s))))
       SELECT attname, EXISTS (SELECT FROM changed WHERE name = attname AND (part = 'dropped') = is_applied),
         EXISTS (SELECT FROM changed WHERE name = attname AND part = 'dropped' AND is_applied AND has_additions)
-      FROM pg_attribute WHERE attrelid = to_regclass(%2$s) AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+      FROM pg_attribute WHERE attrelid = coalesce(to_regclass(%3$s), to_regclass(%2$s))
+        AND attnum > 0 AND NOT attisdropped ORDER BY attnum
       """;
 
-  /** An INSERT of {@code valueCount} values, whose column list belongs at {@code offset}. */
-  record Insert(Reference target, int offset, int valueCount) {}
+  /**
+   * An INSERT whose column list belongs before the token at {@code listIndex}.
+   *
+   * @param valueCount empty if the text does not show it
+   */
+  record Insert(Reference target, int listIndex, Optional<Integer> valueCount) {}
 
   /** {@code isReplaced} if the change that drops the column also adds one. */
-  private record Column(String name, boolean isHidden, boolean isReplaced) {}
+  record Column(String name, boolean isHidden, boolean isReplaced) {}
 
   private InsertColumnList() {}
 
-  /** Returns the INSERTs without a column list whose number of values the text shows. */
-  static List<Insert> listInserts(String sql, List<LexedStatement> statements) {
+  /** Returns the INSERTs without a column list of the statement that has {@code tokens}. */
+  static List<Insert> listInserts(String sql, List<Token> tokens) {
     List<Insert> inserts = new ArrayList<>();
-    for (LexedStatement statement : statements) {
-      List<Token> tokens = statement.tokens();
-      // The names of the later statements may denote other tables than they do now, and no query
-      // may precede SET TRANSACTION.
-      String command = tokens.get(0).text();
-      if (SCHEMA_COMMANDS.contains(command)
-          || (command.equals("SET")
-              && tokens.stream().anyMatch(token -> ENDING_SETTINGS.contains(token.text())))) {
-        break;
-      }
-      if (tokens.stream().noneMatch(token -> token.text().equals("INSERT"))) {
+    if (tokens.stream().noneMatch(token -> token.text().equals("INSERT"))) {
+      return inserts;
+    }
+    for (Reference target : TableReferences.listReferences(sql, tokens)) {
+      if (!getText(tokens, target.firstIndex() - 1).equals("INTO")) {
         continue;
       }
-      for (Reference target : TableReferences.listReferences(sql, tokens)) {
-        if (!getText(tokens, target.firstIndex() - 1).equals("INTO")) {
-          continue;
-        }
-        int next = target.lastIndex() + 1;
-        if (getText(tokens, target.firstIndex() - 2).equals("INSERT")) {
-          addInsert(tokens, target, getText(tokens, next).equals("AS") ? next + 2 : next, inserts);
-          continue;
-        }
-        for (; next < tokens.size() && !getText(tokens, next).equals("MERGE"); next++) {
-          if (getText(tokens, next).equals("INSERT") && getText(tokens, next - 1).equals("THEN")) {
-            addInsert(tokens, target, next + 1, inserts);
-          }
+      int next = target.lastIndex() + 1;
+      if (getText(tokens, target.firstIndex() - 2).equals("INSERT")) {
+        addInsert(tokens, target, getText(tokens, next).equals("AS") ? next + 2 : next, inserts);
+        continue;
+      }
+      for (; next < tokens.size() && !getText(tokens, next).equals("MERGE"); next++) {
+        if (getText(tokens, next).equals("INSERT") && getText(tokens, next - 1).equals("THEN")) {
+          addInsert(tokens, target, next + 1, inserts);
         }
       }
     }
     return inserts;
   }
 
+  /** Returns the index of the first token of the query that supplies the values. */
+  static int findSourceIndex(List<Token> tokens, int listIndex) {
+    return getText(tokens, listIndex).equals("OVERRIDING") ? listIndex + 3 : listIndex;
+  }
+
   private static void addInsert(
       List<Token> tokens, Reference target, int listIndex, List<Insert> inserts) {
-    int index = getText(tokens, listIndex).equals("OVERRIDING") ? listIndex + 3 : listIndex;
+    int index = findSourceIndex(tokens, listIndex);
     while (getText(tokens, index).equals("(")) {
       index++;
     }
+    boolean isPositional = Set.of("WITH", "TABLE", "SELECT").contains(getText(tokens, index));
     if (getText(tokens, index).equals("WITH")) {
       while (index < tokens.size()
-          && !Set.of("SELECT", "VALUES").contains(getText(tokens, index))) {
+          && !Set.of("SELECT", "VALUES", ")").contains(getText(tokens, index))) {
         index = skipGroup(tokens, index);
       }
     }
-    Optional<Integer> valueCount = Optional.empty();
     if (getText(tokens, index).equals("VALUES") && getText(tokens, index + 1).equals("(")) {
-      valueCount = countValues(tokens, index + 2);
+      inserts.add(new Insert(target, listIndex, countValues(tokens, index + 2)));
     } else if (getText(tokens, index).equals("SELECT")) {
-      valueCount = countValues(tokens, index + 1);
+      inserts.add(new Insert(target, listIndex, countValues(tokens, index + 1)));
+    } else if (isPositional) {
+      inserts.add(new Insert(target, listIndex, Optional.empty()));
     }
-    valueCount.ifPresent(
-        count -> inserts.add(new Insert(target, tokens.get(listIndex).offset(), count)));
   }
 
   /** Returns nothing if an asterisk stands for columns. */
@@ -113,10 +107,11 @@ final class InsertColumnList {
     int count = 1;
     for (int index = firstIndex; index < tokens.size(); index = skipGroup(tokens, index)) {
       String text = getText(tokens, index);
-      // A decimal point qualifies no name.
+      // A decimal point qualifies no name, and an alias is no keyword.
       boolean followsNumber =
           getText(tokens, index - 1).equals(".") && getText(tokens, index - 2).matches("[0-9]+");
-      String previous = followsNumber ? "" : getText(tokens, index - 1);
+      boolean followsAlias = getText(tokens, index - 2).equals("AS");
+      String previous = followsNumber || followsAlias ? "" : getText(tokens, index - 1);
       if (text.equals(")") || isListEnd(text, previous)) {
         break;
       } else if (text.equals(",")) {
@@ -137,67 +132,45 @@ final class InsertColumnList {
         && !Set.of(".", "AS", "DISTINCT", "WITHIN").contains(previous);
   }
 
-  /** Returns the index after the token at {@code index}, or after the brackets that it opens. */
-  private static int skipGroup(List<Token> tokens, int index) {
-    int depth = 0;
-    int next = index;
-    do {
-      switch (getText(tokens, next++)) {
-        case "(", "[" -> depth++;
-        case ")", "]" -> depth--;
-        default -> {}
-      }
-    } while (depth > 0 && next < tokens.size());
-    return next;
-  }
-
-  /** Adds a column list to those of {@code inserts} whose values would reach a hidden column. */
-  static String addColumnLists(
-      String sql, List<Insert> inserts, BaseConnection connection, Map<String, Integer> versions)
-      throws SQLException {
-    StringBuilder text = new StringBuilder(sql);
-    for (Insert insert :
-        inserts.stream().sorted(Comparator.comparingInt(Insert::offset).reversed()).toList()) {
-      List<Column> columns = loadColumns(connection, insert.target(), versions);
-      List<Column> visible = columns.stream().filter(column -> !column.isHidden()).toList();
-      // More values than the build has columns are meant for those of the table.
-      if (insert.valueCount() <= visible.size()
-          && columns.stream().limit(insert.valueCount()).anyMatch(Column::isHidden)) {
-        checkOrderIsUnambiguous(insert, columns);
-        text.insert(
-            insert.offset(),
-            visible.stream()
-                .limit(insert.valueCount())
-                .map(column -> SqlNames.quoteName(column.name()))
-                .collect(Collectors.joining(", ", " (", ") ")));
-      }
-    }
-    return text.toString();
+  /** Returns the list for {@code valueCount} values, or none if they reach no hidden column. */
+  static List<String> listColumnNames(List<Column> columns, int valueCount) {
+    List<Column> visible = columns.stream().filter(column -> !column.isHidden()).toList();
+    // More values than the build has columns are meant for those of the table.
+    return valueCount <= visible.size()
+            && columns.stream().limit(valueCount).anyMatch(Column::isHidden)
+        ? visible.stream().limit(valueCount).map(Column::name).toList()
+        : List.of();
   }
 
   /** The statement may expect a new column in the position of the one that it replaces. */
-  private static void checkOrderIsUnambiguous(Insert insert, List<Column> columns)
+  static void checkOrderIsUnambiguous(Reference target, List<Column> columns, int valueCount)
       throws SQLException {
-    for (int index = 0; index < insert.valueCount(); index++) {
+    for (int index = 0; index < valueCount; index++) {
       if (columns.get(index).isReplaced()
           && columns.stream().skip(index + 1L).filter(later -> !later.isHidden()).count() > 1) {
         throw new SQLException(
             "WRONG_VERSION: an INSERT into table=%s needs a column list, because it reaches the dropped column=%s, and the added columns come last"
-                .formatted(insert.target().table(), columns.get(index).name()),
+                .formatted(target.table(), columns.get(index).name()),
             WRONG_VERSION);
       }
     }
   }
 
-  private static List<Column> loadColumns(
-      BaseConnection connection, Reference target, Map<String, Integer> versions)
+  /**
+   * Returns the columns of {@code target}, which is {@code table} or a copy of it. A copy that does
+   * not exist yet has those of {@code table}.
+   */
+  static List<Column> loadColumns(
+      BaseConnection connection, Reference table, Reference target, Map<String, Integer> versions)
       throws SQLException {
     List<Column> columns = new ArrayList<>();
     // Unlike a statement, this begins no transaction.
     try (ResultSet row =
         connection.execSQLQuery(
             COLUMNS_QUERY.formatted(
-                CopyColumnList.formatVersionRows(versions), target.formatNameLiteral()))) {
+                CopyColumnList.formatVersionRows(versions),
+                table.formatNameLiteral(),
+                target.formatNameLiteral()))) {
       while (row.next()) {
         columns.add(new Column(row.getString(1), row.getBoolean(2), row.getBoolean(3)));
       }

@@ -51,6 +51,20 @@ final class SqlLexer {
     return index >= 0 && index < tokens.size() ? tokens.get(index).text() : "";
   }
 
+  /** Returns the index after the token at {@code index}, or after the brackets that it opens. */
+  static int skipGroup(List<Token> tokens, int index) {
+    int depth = 0;
+    int next = index;
+    do {
+      switch (getText(tokens, next++)) {
+        case "(", "[" -> depth++;
+        case ")", "]" -> depth--;
+        default -> {}
+      }
+    } while (depth > 0 && next < tokens.size());
+    return next;
+  }
+
   /** Returns whether {@code token} is a word or a quoted identifier. */
   static boolean isName(Token token) {
     return token.text().equals("\"") || Parser.isIdentifierStartChar(token.text().charAt(0));

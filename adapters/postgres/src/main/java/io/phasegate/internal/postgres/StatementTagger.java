@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** Puts the version comment into an application's SQL, and classifies its statements. */
 final class StatementTagger {
@@ -30,16 +31,21 @@ final class StatementTagger {
    */
   static TaggedSql tagStatements(String sql, String comment, boolean standardConformingStrings)
       throws SQLException {
-    return tagStatements(sql, SqlLexer.splitStatements(sql, standardConformingStrings), comment);
+    return tagStatements(
+        sql, SqlLexer.splitStatements(sql, standardConformingStrings), index -> comment);
   }
 
+  /** {@code getComment} receives the index of a statement. */
   static TaggedSql tagStatements(
-      String sql, List<SqlLexer.LexedStatement> statements, String comment) throws SQLException {
+      String sql, List<SqlLexer.LexedStatement> statements, IntFunction<String> getComment)
+      throws SQLException {
     StringBuilder text = new StringBuilder();
     Set<Property> properties = EnumSet.noneOf(Property.class);
     int copiedLength = 0;
     boolean setsTransactionMode = false;
-    for (SqlLexer.LexedStatement statement : statements) {
+    for (int index = 0; index < statements.size(); index++) {
+      SqlLexer.LexedStatement statement = statements.get(index);
+      String comment = getComment.apply(index);
       if (properties.contains(Property.ENDS_TRANSACTION)) {
         throw new SQLException(
             "statement=ROLLBACK must be the last of its string, because the later ones would commit",

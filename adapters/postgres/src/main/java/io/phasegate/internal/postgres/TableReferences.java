@@ -26,8 +26,11 @@ final class TableReferences {
   record Reference(String schema, String table, int firstIndex, int lastIndex) {
     /** Returns the argument of to_regclass. */
     String formatNameLiteral() {
-      return SqlNames.quoteLiteral(
-          (schema.isEmpty() ? "" : SqlNames.quoteName(schema) + ".") + SqlNames.quoteName(table));
+      return SqlNames.quoteLiteral(formatName());
+    }
+
+    String formatName() {
+      return (schema.isEmpty() ? "" : SqlNames.quoteName(schema) + ".") + SqlNames.quoteName(table);
     }
   }
 
@@ -111,20 +114,26 @@ final class TableReferences {
 
   private static void addReference(
       String sql, List<Token> tokens, int firstIndex, boolean isSource, List<Reference> result) {
+    Reference reference = readReference(sql, tokens, firstIndex);
+    boolean isFunction =
+        isSource && SqlLexer.getText(tokens, reference.lastIndex() + 1).equals("(");
+    if (!isFunction) {
+      result.add(reference);
+    }
+  }
+
+  /** Reads the name that begins with the token at {@code firstIndex}. */
+  static Reference readReference(String sql, List<Token> tokens, int firstIndex) {
     int lastIndex = firstIndex;
     while (SqlLexer.getText(tokens, lastIndex + 1).equals(".")
         && lastIndex + 2 < tokens.size()
         && SqlLexer.isName(tokens.get(lastIndex + 2))) {
       lastIndex += 2;
     }
-    boolean isFunction = isSource && SqlLexer.getText(tokens, lastIndex + 1).equals("(");
-    if (!isFunction) {
-      result.add(
-          new Reference(
-              lastIndex == firstIndex ? "" : SqlLexer.readName(sql, tokens.get(lastIndex - 2)),
-              SqlLexer.readName(sql, tokens.get(lastIndex)),
-              firstIndex,
-              lastIndex));
-    }
+    return new Reference(
+        lastIndex == firstIndex ? "" : SqlLexer.readName(sql, tokens.get(lastIndex - 2)),
+        SqlLexer.readName(sql, tokens.get(lastIndex)),
+        firstIndex,
+        lastIndex);
   }
 }

@@ -1,14 +1,20 @@
 package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -146,8 +152,9 @@ class BuildStatementsTest extends SqlTableFixture {
     dropTitle();
 
     runAs(2, "INSERT INTO items SELECT 1. FROM (VALUES (1)) a, (VALUES (1)) b");
+    runAs(2, "INSERT INTO items SELECT 2 AS distinct FROM (VALUES (1)) a, (VALUES (1)) b");
 
-    assertThat(executeSql("SELECT id FROM items")).containsExactly("1");
+    assertThat(executeSql("SELECT id FROM items ORDER BY id")).containsExactly("1", "2");
   }
 
   @Test
@@ -176,25 +183,155 @@ class BuildStatementsTest extends SqlTableFixture {
     assertThat(executeSql("SELECT brand FROM items ORDER BY id")).containsExactly("Ann", "Bob");
   }
 
-  @Test
-  @ExpectedToFail(value = "it gets no column list", withExceptions = AssertionError.class)
-  void insertsByPositionInBlock() throws Exception {
-    assertColorIsInserted("DO $$ BEGIN INSERT INTO items VALUES (1, NULL, 'red'); END $$");
+  /** Runs the strings between the bars of each script as version 2, in each way of sending them. */
+  private void runScripts(String scripts, ThrowingConsumer<ThrowingCallable> assertResult)
+      throws SQLException {
+    for (String script : scripts.lines().toList()) {
+      for (String mode : List.of("extended", "simple")) {
+        for (boolean isAutoCommit : List.of(true, false)) {
+          try (Connection connection = openConnection(mode)) {
+            connection.setAutoCommit(isAutoCommit);
+            assertThatCode(() -> assertResult.accept(() -> runScript(connection, script)))
+                .as("%s, mode=%s, autoCommit=%s", script, mode, isAutoCommit)
+                .doesNotThrowAnyException();
+          }
+        }
+      }
+    }
+  }
+
+  private static Connection openConnection(String queryMode) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("preferQueryMode", queryMode);
+    return DriverManager.getConnection(POSTGRES.database.server.getUri(), properties);
+  }
+
+  private void runScript(Connection connection, String script) throws SQLException {
+    TestDatabase.executeSql(connection, "SET LOCAL lock_timeout = '1min'");
+    for (String sql : script.split(" \\| ", -1)) {
+      TestDatabase.executeSql(connection, adaptSql(connection, 2, sql));
+    }
+    connection.setAutoCommit(true);
   }
 
   @Test
-  @ExpectedToFail(value = "it gets no column list", withExceptions = AssertionError.class)
-  void insertsByPositionAfterDdl() throws Exception {
-    assertColorIsInserted("CREATE TEMP TABLE other (); INSERT INTO items VALUES (1, NULL, 'red')");
+  void refusesInsertWhoseValuesWouldShift() throws Exception {
+    dropTitle();
+    executeSql("CREATE TABLE source AS SELECT 1 id, NULL brand, 'red' color");
+    runScripts(
+        """
+        DO $$ BEGIN INSERT INTO items VALUES (1, NULL, 'red'); END $$
+        DO 'BEGIN PERFORM ''a''; IF true THEN INSERT INTO items VALUES (1, NULL, ''red''); END IF; END'
+        DO $a$ BEGIN EXECUTE format('INSERT INTO items VALUES (1, NULL, %L)', 'red'); END $a$
+        DO $$ DECLARE r source%ROWTYPE; BEGIN FOR r IN TABLE source LOOP INSERT INTO items VALUES (r.*); END LOOP; END $$
+        CREATE TEMP TABLE other (); INSERT INTO items VALUES (1, NULL, 'red')
+        CREATE TEMP TABLE other AS TABLE source; INSERT INTO items SELECT * FROM other o WHERE true
+        SET search_path = pg_catalog | SET search_path = public; INSERT INTO items VALUES (1, NULL, 'red')
+        SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO items VALUES (1, NULL, 'red')
+        SET phasegate.versions = 'items=2'; INSERT INTO items VALUES (1, NULL, 'red')
+        INSERT INTO items VALUES (1, NULL, 'red') -- phasegate.versions
+        INSERT INTO items WITH s AS (SELECT 1 id) (SELECT id, NULL, 'red' FROM s)
+        INSERT INTO items TABLE source
+        INSERT INTO items SELECT * FROM (VALUES (1, NULL, 'red')) source
+        CREATE TEMP TABLE other AS TABLE source; INSERT INTO items SELECT * FROM (TABLE other) o
+        WITH moved AS (DELETE FROM source RETURNING *) INSERT INTO items SELECT * FROM moved
+        MERGE INTO items USING source s ON false WHEN NOT MATCHED THEN INSERT VALUES (s.*)
+        CREATE TEMP TABLE staged (LIKE items) | INSERT INTO staged VALUES (1, NULL, 'red')
+        CREATE TEMP TABLE staged AS SELECT * FROM items | INSERT INTO staged TABLE source
+        CREATE TEMP TABLE staged (LIKE items); INSERT INTO staged VALUES (1, NULL, 'red')
+        """,
+        script ->
+            assertThatThrownBy(script)
+                .hasMessageContaining("needs a column list")
+                .hasFieldOrPropertyWithValue("SQLState", "PG011"));
+    assertThat(executeSql("TABLE items")).isEmpty();
+    assertThat(executeSql("SELECT id FROM source")).containsExactly("1");
   }
 
   @Test
-  @ExpectedToFail(value = "it gets no column list", withExceptions = AssertionError.class)
-  void insertsByPositionIntoTemporaryCopy() throws Exception {
+  void runsInsertWhoseValuesKeepTheirColumns() throws Exception {
+    dropTitle();
+    executeSql(
+        """
+        CREATE TABLE source AS SELECT 1 id, 'none' title, 'Ann' brand, NULL color;
+        CREATE SCHEMA IF NOT EXISTS other; CREATE TABLE other.items (LIKE source)
+        """);
+    runScripts(
+        """
+        INSERT INTO items TABLE source
+        INSERT INTO items SELECT * FROM source WHERE id = 1 ORDER BY id + 1 ON CONFLICT DO NOTHING
+        INSERT INTO items (SELECT s.* FROM source s JOIN sellers USING (id) ORDER BY name FOR UPDATE)
+        INSERT INTO items SELECT *, NULL, 'Ann', NULL FROM (SELECT 1) numbers RETURNING id
+        INSERT INTO items SELECT * FROM json_populate_record(NULL::items, '{"id": 1, "brand": "Ann"}')
+        INSERT INTO items SELECT * FROM (SELECT 1) numbers; UPDATE items SET brand = 'Ann'
+        CREATE TEMP TABLE s AS TABLE source | WITH moved AS (DELETE FROM s RETURNING *) INSERT INTO items TABLE moved
+        WITH s AS (TABLE source), added AS (INSERT INTO items SELECT * FROM s RETURNING id) TABLE added
+        MERGE INTO items USING source s ON false WHEN NOT MATCHED THEN INSERT VALUES (s.*)
+        CREATE TEMP TABLE staged (LIKE items); INSERT INTO staged TABLE source; INSERT INTO items SELECT * FROM staged
+        CREATE TEMP TABLE staged (LIKE items, line int) | INSERT INTO staged VALUES (1, NULL, 'Ann', NULL, 1) | INSERT INTO items (id, brand) SELECT id, brand FROM staged
+        CREATE TEMP TABLE staged (id int, title text, brand text, color text) | INSERT INTO staged VALUES (1, NULL, 'Ann') | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE items (LIKE source); INSERT INTO items VALUES (1, NULL, 'Ann'); INSERT INTO public.items TABLE items
+        SET search_path = other; INSERT INTO items VALUES (1, NULL, 'Ann'); INSERT INTO public.items (id, brand) VALUES (1, 'Ann')
+        SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO items SELECT * FROM source
+        SET phasegate.versions = 'items=1'; INSERT INTO items VALUES (1, 'a', 'Ann')
+        DO $$ DECLARE r items%ROWTYPE; BEGIN r.id := 1; r.brand := 'Ann'; INSERT INTO items VALUES (r.*); END $$
+        DO $$ DECLARE n int := 1; BEGIN INSERT INTO items SELECT * FROM source JOIN (SELECT) s ON true WHERE id = n; END $$
+        DO $$ DECLARE j json := '{"id": 1, "brand": "Ann"}'; BEGIN INSERT INTO items SELECT * FROM json_populate_record(NULL::items, j); END $$
+        DO $$ BEGIN INSERT INTO sellers VALUES (2, 'Bob'); INSERT INTO items (id, brand) VALUES (1, 'Ann'); END $$
+        """,
+        script -> {
+          assertThatCode(script).doesNotThrowAnyException();
+          assertThat(executeSql("DELETE FROM items RETURNING (id, brand, color)"))
+              .containsExactly("(1,Ann,)");
+        });
+  }
+
+  @Test
+  void countsColumnsOfSourceWithParameters() throws Exception {
+    dropTitle();
+    try (Connection connection = POSTGRES.database.openConnection();
+        PreparedStatement insert =
+            connection.prepareStatement(
+                adaptSql(
+                    connection,
+                    2,
+                    "INSERT INTO items SELECT * FROM jsonb_populate_recordset(NULL::items, ?::jsonb) WHERE '{}'::jsonb ?? 'a' IS NOT NULL"))) {
+      insert.setString(1, "[{\"id\": 1, \"color\": \"red\"}]");
+      insert.execute();
+    }
+    assertThat(executeSql("SELECT color FROM items")).containsExactly("red");
+  }
+
+  @Test
+  void refusesInsertThatWasPreparedForOtherVersion() throws Exception {
+    dropTitle();
+    for (int version : List.of(1, 2)) {
+      try (Connection connection = POSTGRES.database.openConnection()) {
+        TestDatabase.executeSql(connection, "SET phasegate.versions = 'items=" + version + "'");
+        String insert = adaptSql(connection, 2, "INSERT INTO items VALUES (1, NULL, 'a')");
+        TestDatabase.executeSql(
+            connection, "SET phasegate.versions = 'items=" + (3 - version) + "'");
+        assertThatThrownBy(() -> TestDatabase.executeSql(connection, insert))
+            .hasMessageContaining("needs a column list");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing records its origin", withExceptions = AssertionError.class)
+  void insertsByPositionIntoCopyThatFunctionCreates() throws Exception {
     assertColorIsInserted(
-        "CREATE TEMP TABLE staged (LIKE items)",
+        "CREATE FUNCTION stage() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TEMP TABLE staged AS TABLE items; END'",
+        "SELECT stage()",
         "INSERT INTO staged VALUES (1, NULL, 'red')",
         "INSERT INTO items TABLE staged");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no text shows the INSERT", withExceptions = AssertionError.class)
+  void insertsByPositionInComputedStatement() throws Exception {
+    assertColorIsInserted(
+        "DO $$ BEGIN EXECUTE format('INSERT INTO %I VALUES (1, NULL, %L)', 'items', 'red'); END $$");
   }
 
   private void assertColorIsInserted(String... sqlStrings) throws Exception {
@@ -238,14 +375,6 @@ class BuildStatementsTest extends SqlTableFixture {
       assertThat(adaptSql(connection, 2, "INSERT INTO rest VALUES (1, 'a')"))
           .contains("(\"id\", \"name\")");
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "the text does not show the count", withExceptions = AssertionError.class)
-  void insertsAllColumnsOfOtherTableAsAfterContract() throws Exception {
-    dropTitle();
-    runAs(2, "INSERT INTO items SELECT * FROM (VALUES (1, NULL, 'red')) source");
-    assertThat(executeSql("SELECT color FROM items")).containsExactly("red");
   }
 
   @Test

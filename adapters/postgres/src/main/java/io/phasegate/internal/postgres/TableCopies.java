@@ -1,0 +1,78 @@
+package io.phasegate.internal.postgres;
+
+import static io.phasegate.internal.postgres.SqlLexer.getText;
+
+import io.phasegate.internal.postgres.SqlLexer.Token;
+import io.phasegate.internal.postgres.TableReferences.Reference;
+import io.phasegate.internal.spi.SqlTableRules;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Remembers the tables that a process creates with all columns of a SQL table. Thread-safe. */
+final class TableCopies {
+  /** Beyond this, the oldest name is removed. */
+  private static final int MAX_COPY_COUNT = 10_000;
+
+  private static final Set<String> MODIFIERS =
+      Set.of("GLOBAL", "LOCAL", "TEMP", "TEMPORARY", "UNLOGGED");
+
+  private final Map<String, Reference> originalsByName = new LinkedHashMap<>();
+
+  static boolean mayDenoteFormat(Reference reference, Set<String> formats) {
+    return formats.stream()
+        .anyMatch(
+            format ->
+                reference.table().equals(SqlTableRules.getTableName(format))
+                    && (reference.schema().isEmpty()
+                        || reference.schema().equals(SqlTableRules.getSchema(format))));
+  }
+
+  /** Does nothing unless {@code tokens} are those of a CREATE TABLE. */
+  void recordCreation(String sql, List<Token> tokens, Set<String> formats) {
+    int index = 0;
+    while (index < tokens.size() && !getText(tokens, index).equals("CREATE")) {
+      index++;
+    }
+    do {
+      index++;
+    } while (MODIFIERS.contains(getText(tokens, index)));
+    int nameIndex = getText(tokens, index + 2).equals("NOT") ? index + 4 : index + 1;
+    if (!getText(tokens, index).equals("TABLE") || nameIndex >= tokens.size()) {
+      return;
+    }
+    Reference copy = TableReferences.readReference(sql, tokens, nameIndex);
+    Optional<Reference> original = Optional.empty();
+    for (index = copy.lastIndex() + 2; index + 1 < tokens.size() && original.isEmpty(); index++) {
+      String previous = getText(tokens, index - 1);
+      if ((getText(tokens, index).equals("LIKE") && Set.of("(", ",").contains(previous))
+          || (getText(tokens, index).equals("TABLE") && previous.equals("AS"))
+          || (getText(tokens, index).equals("FROM")
+              && previous.equals("*")
+              && getText(tokens, index - 3).equals("AS"))) {
+        original =
+            Optional.of(TableReferences.readReference(sql, tokens, index + 1))
+                .filter(table -> mayDenoteFormat(table, formats));
+      }
+    }
+    setOriginal(copy, original.filter(unused -> !mayDenoteFormat(copy, formats)));
+  }
+
+  private synchronized void setOriginal(Reference copy, Optional<Reference> original) {
+    originalsByName.remove(formatKey(copy));
+    original.ifPresent(table -> originalsByName.put(formatKey(copy), table));
+    if (originalsByName.size() > MAX_COPY_COUNT) {
+      originalsByName.remove(originalsByName.keySet().iterator().next());
+    }
+  }
+
+  synchronized Optional<Reference> findOriginal(Reference copy) {
+    return Optional.ofNullable(originalsByName.get(formatKey(copy)));
+  }
+
+  private static String formatKey(Reference copy) {
+    return copy.schema().equals("pg_temp") ? SqlNames.quoteName(copy.table()) : copy.formatName();
+  }
+}
