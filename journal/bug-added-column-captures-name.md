@@ -8,7 +8,11 @@ Found by an independent tester (a model), area clients. Cases: `new-column-captu
 
 **Fix.** `NameCaptures` refuses a change while a function's statement reads the table and has the unqualified name, or a `NATURAL` join.
 
-The application's own statements stay exposed. The planner cannot see them, and PostgreSQL cannot hide a column from some sessions.
+The planner cannot see the application's own statements, and PostgreSQL cannot hide a column from some sessions. So `SubqueryNames` refuses, with `42702`, a statement that certainly reads the other version's column:
+the unqualified name is an operand in the select list or the `WHERE` clause of a subquery that reads the table, and the catalog shows the column both in that table and in a table of an enclosing query.
+
+**What stays.** A join still fails. In `ORDER BY`, `GROUP BY` and `ON`, the name can denote an output column or precede the table's scope, and the catalog does not have the columns of a derived table or a `WITH` query.
+A refusal there would fail correct SQL. A statement that was prepared before the change is not checked again.
 
 **Failed attempt** (80d7c507). If a statement had the unqualified name of another version's column, and another relation or an alias in it had that name, the wrapper replaced the table in `FROM`
 by a subquery of the build's columns. That corrected joins and subqueries in every stage. But without the server's name resolution it also rewrote statements whose name was never captured, and a tester (a model) broke those:
@@ -22,6 +26,6 @@ Each was repaired by a further exception, but every construct that the wrapper m
 **Rejected.** One view for each version breaks qualified table names, `COPY` and `ON CONFLICT ON CONSTRAINT`. Refusing a name that a related table has would refuse `name` in most schemas.
 Column aliases (`items AS items(id, title, hidden)`) are positional: after a contract or a rollback they would rename the wrong columns.
 
-**Cost.** Such a function must qualify the name first, or have the exempting comment.
+**Cost.** Such a function must qualify the name first, or have the exempting comment. A subquery that has such a name costs up to three queries when it is prepared.
 
-**Tests.** `ColumnTriggerTest.refusesFunctionWhoseNameAddedColumnWouldCapture`. Expected failures: `joinsTableThatHasNameOfAddedColumn` and `readsOuterColumnThatHasNameOfAddedColumn` of `BuildStatementsTest`.
+**Tests.** `ColumnTriggerTest.refusesFunctionWhoseNameAddedColumnWouldCapture`, `BuildStatementsTest.refusesSubqueryWhoseNameColumnOfOtherVersionWouldCapture` and `runsSubqueryWhoseNameIsNotCaptured`. Expected failures: `joinsTableThatHasNameOfAddedColumn` and `readsOuterColumnThatHasNameOfAddedColumn` of `BuildStatementsTest`.

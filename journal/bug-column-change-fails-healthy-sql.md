@@ -41,6 +41,9 @@ with a copy of `CHECK (starts < ends)`, an `UPDATE` of both columns would fail. 
 An `UPDATE` under a snapshot from before its row's conversion fails with `40001`, and no fix exists. The backfill must write each row, and the server refuses to update a row that changed after the snapshot.
 A transaction can take its snapshot just before any batch commits, and the backfill cannot see its isolation level. Such transactions must be retried after any concurrent write.
 
+A `COPY` without a column list from a client without the library has no fix either (`ColumnLimitsTest.copiesRowsOfClientWithoutLibrary`). The server splits each line for all of the table's columns before any row trigger runs,
+and no rule or trigger can change the statement. It omits only generated columns, which the new build could not write. The error comes before any row is stored.
+
 A function's `INSERT` is not in the client's statement, so a volatile default of another version's column cannot be told from a supplied value there, and accepting it could lose that value.
 DDL in a function of a `SELECT` is not in the statement either. Preparing for it would add a round trip to every transaction that runs a query.
 

@@ -3,6 +3,7 @@ package io.phasegate.internal.postgres;
 import io.phasegate.core.store.SqlSession.Property;
 import io.phasegate.core.store.SqlSession.TaggedSql;
 import io.phasegate.internal.postgres.SqlLexer.LexedStatement;
+import io.phasegate.internal.postgres.TableReferences.Reference;
 import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.FleetState;
 import java.sql.SQLException;
@@ -13,9 +14,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** Adapts a build's SQL to tables that also have the columns of other versions. Thread-safe. */
 final class BuildStatements {
+  /** A statement after any other command may see other tables, columns or versions. */
+  private static final Set<String> QUERY_COMMANDS =
+      Set.of("SELECT", "WITH", "(", "INSERT", "UPDATE", "DELETE", "MERGE");
+
   final UndeclaredTables undeclaredTables;
   private final HiddenColumnNames hiddenColumns = new HiddenColumnNames();
   private final TableCopies tableCopies = new TableCopies();
@@ -32,9 +38,15 @@ final class BuildStatements {
       throws SQLException {
     boolean standardConformingStrings = connection.getStandardConformingStrings();
     List<LexedStatement> statements = SqlLexer.splitStatements(sql, standardConformingStrings);
+    boolean canResolveNames = connection.getTransactionState() != TransactionState.FAILED;
     for (LexedStatement statement : statements) {
-      undeclaredTables.recordReferences(
-          TableReferences.listReferences(sql, statement.tokens()), versions.keySet());
+      List<Reference> references = TableReferences.listReferences(sql, statement.tokens());
+      undeclaredTables.recordReferences(references, versions.keySet());
+      canResolveNames &= QUERY_COMMANDS.contains(statement.tokens().get(0).text());
+      if (canResolveNames && references.size() > 1) {
+        checkSubqueries(
+            new SubqueryNames(sql, statement.tokens(), references), connection, versions);
+      }
     }
     PositionalInserts inserts =
         new PositionalInserts(sql, statements, connection, versions, tableCopies);
@@ -58,6 +70,25 @@ final class BuildStatements {
         text,
         text.equals(sql) ? statements : SqlLexer.splitStatements(text, standardConformingStrings),
         index -> comment + inserts.formatComment(index));
+  }
+
+  private void checkSubqueries(
+      SubqueryNames names, BaseConnection connection, Map<String, Integer> versions)
+      throws SQLException {
+    for (Reference table : names.references()) {
+      for (Map.Entry<String, Integer> build : versions.entrySet()) {
+        if (!table.table().equals(SqlTableRules.getTableName(build.getKey()))) {
+          continue;
+        }
+        Set<String> hiddenNames =
+            hiddenColumns.listHiddenNames(state.get(), build.getKey(), build.getValue());
+        for (SubqueryNames.Candidate candidate : names.listCandidates(table, hiddenNames)) {
+          names.checkCandidate(connection, candidate, build.getKey(), build.getValue());
+          // This records a contract, after which the dropped names need no check.
+          hiddenColumns.hasDroppedColumns(connection, state.get(), Map.ofEntries(build));
+        }
+      }
+    }
   }
 
   private Set<String> listHiddenNames(String schema, String table, Map<String, Integer> versions) {

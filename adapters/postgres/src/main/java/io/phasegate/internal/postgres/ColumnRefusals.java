@@ -195,7 +195,9 @@ final class ColumnRefusals {
               ('is generated', attgenerated <> ''),
               ('owns a sequence', pg_get_serial_sequence(attrelid::regclass::text, attname) IS NOT NULL),
               ('has column privileges', attacl IS NOT NULL),
-              ('has a domain that refuses NULL', (SELECT typnotnull FROM pg_type WHERE oid = atttypid)),
+              ('has a domain that refuses NULL', (WITH RECURSIVE types(id) AS (
+                  SELECT atttypid UNION SELECT typbasetype FROM types JOIN pg_type ON oid = id AND typtype = 'd')
+                SELECT bool_or(typnotnull) FROM types JOIN pg_type ON oid = id)),
               ('is in a partition key', EXISTS (SELECT FROM pg_depend
                 WHERE classid = 'pg_class'::regclass AND objid = attrelid AND objsubid = attnum
                   AND refobjid = attrelid AND deptype = 'i')),

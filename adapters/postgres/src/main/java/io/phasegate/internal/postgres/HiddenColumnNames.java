@@ -6,6 +6,7 @@ import io.phasegate.protocol.FormatState;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,11 +26,19 @@ final class HiddenColumnNames {
       return Set.of();
     }
     Set<String> names = new HashSet<>();
+    // A change can add a name that an earlier one has dropped.
+    Set<String> laterDroppedNames = new HashSet<>();
     for (ColumnChange change : table.getColumnChangesList()) {
+      List<String> addedNames =
+          change.getAddedColumnsList().stream().map(ColumnChange.AddedColumn::getName).toList();
       if (change.getVersion() > version) {
-        change.getAddedColumnsList().forEach(column -> names.add(column.getName()));
-      } else if (!contractedAttempts.contains(new Attempt(format, change.getStartEpoch()))) {
-        change.getDroppedColumnsList().forEach(column -> names.add(column.getName()));
+        addedNames.stream().filter(name -> !laterDroppedNames.contains(name)).forEach(names::add);
+        laterDroppedNames.addAll(ColumnRefusals.listDroppedNames(change));
+        continue;
+      }
+      addedNames.forEach(names::remove);
+      if (!contractedAttempts.contains(new Attempt(format, change.getStartEpoch()))) {
+        names.addAll(ColumnRefusals.listDroppedNames(change));
       }
     }
     return names;

@@ -18,6 +18,11 @@ final class RowTypeUsers {
   private static final Pattern STAR =
       compile("\\.\\s*\\*|\\b(?:select|returning|distinct)\\s*\\*|,\\s*\\*");
 
+  /** The query {@code TABLE name}, which is short for {@code SELECT * FROM name}. */
+  private static final Pattern TABLE_QUERY =
+      compile(
+          "(\\binsert\\s+into\\s+[\\w.\"%]+\\s|[()]|\\b(?:union|except|intersect|all|query)\\s)\\s*table\\s");
+
   /** These asterisks stand for the row as one value, or for no value. */
   private static final Pattern UNEXPANDED_STAR =
       compile(
@@ -82,7 +87,10 @@ final class RowTypeUsers {
               .collect(Collectors.joining("|", "(?:", ")"));
       Pattern readsTable = compile(source);
       Pattern castsRow = compile("\\)\\s*::\\s*(?:\\S+\\.)?\"?" + source);
-      String text = COMMENT.matcher(body).replaceAll(" ").strip();
+      String text =
+          TABLE_QUERY
+              .matcher(COMMENT.matcher(body).replaceAll(" ").strip())
+              .replaceAll("$1 select * from ");
       String[] statements =
           UNEXPANDED_STAR.matcher(text).replaceAll(" ").replaceAll("[;\\s]+$", "").split(";", -1);
       for (int index = 0; index < statements.length; index++) {

@@ -385,14 +385,77 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
+  void refusesSubqueryWhoseNameColumnOfOtherVersionWouldCapture() throws Exception {
+    executeSql("ALTER TABLE sellers ADD title text DEFAULT 'Ann'");
+    renameTitle();
+    for (int version : List.of(1, 2)) {
+      for (String template :
+          List.of(
+              "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = %s)",
+              "SELECT (SELECT max(upper(%s)) FROM public.items i) FROM sellers",
+              "DELETE FROM sellers s WHERE id IN (SELECT i.id FROM items i WHERE (\"%s\" = brand))",
+              "SELECT 1 FROM sellers, LATERAL (SELECT FROM items WHERE brand = %s LIMIT 1) found")) {
+        String sql = template.replace("%s", version == 1 ? "name" : "title");
+        assertThatThrownBy(() -> runAs(version, sql), sql)
+            .hasMessageContaining("qualify the name")
+            .hasFieldOrPropertyWithValue("SQLState", "42702");
+      }
+    }
+    contractOldestVersion();
+    adoptState();
+    assertThat(
+            runAs(2, "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = title)"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void runsSubqueryWhoseNameIsNotCaptured() throws Exception {
+    renameTitle();
+    for (String condition :
+        List.of(
+            "name IN (SELECT brand FROM items)",
+            "EXISTS (SELECT FROM items WHERE brand = sellers.name)",
+            "name IN (SELECT brand AS name FROM items ORDER BY id, name)",
+            "name IN (SELECT DISTINCT ON (name) brand name FROM items)",
+            "EXISTS (SELECT FROM items WHERE brand::name = name 'Ann' AND brand = name(brand))",
+            "EXISTS (SELECT FROM items WHERE brand IN (SELECT name FROM sellers))",
+            "name IN (SELECT brand FROM items UNION SELECT name FROM sellers)",
+            "name IN (SELECT name FROM sellers UNION SELECT brand FROM items)",
+            "EXISTS (SELECT FROM sellers s JOIN (SELECT) o ON name = 'Ann' JOIN items ON true)",
+            "EXISTS (WITH items AS (SELECT 'Ann' brand) SELECT FROM items WHERE brand = name)",
+            "EXISTS (SELECT FROM items i (a, b, c, d) WHERE c = name)")) {
+      assertThat(runAs(1, "SELECT id FROM sellers WHERE " + condition))
+          .as(condition)
+          .containsExactly("1");
+    }
+    String sql = "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE name = 'a')";
+    assertThat(runAs(2, sql)).containsExactly("1");
+    assertThat(runAs(1, "SET phasegate.versions = 'items=2'", sql)).containsExactly("1");
+    assertThat(runAs(1, "CREATE TEMP TABLE items AS SELECT 'a' AS name", sql)).containsExactly("1");
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "every build sees the added column",
+      value = "the catalog does not have the columns of the outer query",
       withExceptions = AssertionError.class)
   void readsOuterColumnThatHasNameOfAddedColumn() throws Exception {
     renameTitle();
     assertThat(
             runAs(
-                1, "SELECT name FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = name)"))
+                1,
+                "SELECT name FROM (TABLE sellers) s WHERE EXISTS (SELECT FROM items WHERE brand = name)"))
         .containsExactly("Ann");
+  }
+
+  @Test
+  void keepsConstraintOfCopiedColumnWhoseNameWasDroppedBefore() throws Exception {
+    dropTitle();
+    contractOldestVersion();
+    applyChange(columns -> columns.addColumn("title", "text NOT NULL", "'new'"));
+    adoptState();
+    assertThatThrownBy(
+            () -> runAs(3, "CREATE TEMP TABLE t (LIKE items)", "INSERT INTO t (id) VALUES (5)"))
+        .hasMessageContaining("column \"title\"");
+    runAs(2, "CREATE TEMP TABLE t (LIKE items)", "INSERT INTO t (id) VALUES (5)");
   }
 }

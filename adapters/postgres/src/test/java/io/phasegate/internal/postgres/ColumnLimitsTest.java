@@ -2,11 +2,13 @@ package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
 
 /** The SQL of an old build that a column change still fails, or that still loses a value. */
 class ColumnLimitsTest extends SqlTableFixture {
@@ -83,6 +85,22 @@ class ColumnLimitsTest extends SqlTableFixture {
         CREATE FUNCTION add_item() RETURNS int LANGUAGE sql AS 'INSERT INTO items (id) VALUES (2) RETURNING id'
         """);
     assertThat(executeAs(1, "SELECT add_item()")).containsExactly("2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the server parses the row before any trigger runs",
+      withExceptions = SQLException.class)
+  void copiesRowsOfClientWithoutLibrary() throws Exception {
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      TestDatabase.executeSql(connection, "SET phasegate.versions = 'items=1'");
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY items FROM STDIN", new StringReader("2\tb\n"));
+    }
+    assertThat(executeSql("SELECT title FROM items WHERE id = 2")).containsExactly("b");
   }
 
   @Test

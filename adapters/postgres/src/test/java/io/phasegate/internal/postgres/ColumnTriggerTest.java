@@ -94,6 +94,8 @@ class ColumnTriggerTest extends SqlTableFixture {
       AFTER DELETE ON items FOR EACH ROW | INSERT INTO history VALUES (OLD.*) | order of the table's columns
       AFTER INSERT ON items FOR EACH ROW | EXECUTE 'INSERT INTO history SELECT ($1).*' USING NEW | order of the table's columns
       AFTER INSERT ON items REFERENCING NEW TABLE AS added | INSERT INTO history SELECT * FROM added | order of the table's columns
+      AFTER DELETE ON items REFERENCING OLD TABLE AS moved | INSERT INTO history TABLE moved | order of the table's columns
+      AFTER INSERT ON log | INSERT INTO history (TABLE items) | order of the table's columns
       AFTER INSERT ON items | EXECUTE format('INSERT INTO history SELECT * FROM %I', TG_TABLE_NAME) | order of the table's columns
       AFTER INSERT ON log | INSERT INTO history SELECT i.* FROM items i | order of the table's columns
       AFTER INSERT ON log | INSERT INTO items (id, title) VALUES (1, 'a') | column=size would not be computed
@@ -360,6 +362,18 @@ class ColumnTriggerTest extends SqlTableFixture {
     applyChange(ColumnTriggerTest::addSize);
     executeAs(2, "SELECT add_row('items')");
     assertThat(executeSql("SELECT size FROM items")).containsExactly("1");
+  }
+
+  @Test
+  void refusesDroppedColumnWhoseBaseDomainRefusesNull() throws Exception {
+    executeSql(
+        """
+        CREATE DOMAIN required AS text NOT NULL; CREATE DOMAIN label AS required;
+        CREATE TABLE items (id int PRIMARY KEY, title label)
+        """);
+    assertRefused(
+        columns -> columns.dropColumnAcceptingLoss("title", "'none'"),
+        "has a domain that refuses NULL");
   }
 
   @Test
