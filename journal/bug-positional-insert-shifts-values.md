@@ -23,10 +23,13 @@ Further testers (models) showed the shift with `*` and `TABLE`, in a `DO` block,
   A query with `LIMIT 0` would run a `DELETE` in its `WITH` clause. Planning it in the trigger was rejected, because a `SECURITY DEFINER` function would run its caller's text.
 - A copy has no trigger, so the process remembers the copies that it creates, and the wrapper refuses. Recognizing a copy by its columns would also refuse an archive table that keeps the dropped column.
 
+Another tester (a model) showed the shift for `phasegate sql --table-version`, for `psql` after `start_edit`, and for `MERGE INTO ONLY` (`sql-command-shifts-values`). The command now gives its versions to the wrapper.
+For a client without the library, the trigger counts the first row of a plain `VALUES` list, and refuses. It has no lexer, and a wrong count of a query would fail correct SQL, so those stay unchecked.
+
 **What stays.** The catalog has no origin of a copy that a function or another process has created, and the text of a computed statement does not exist before it runs.
 
 **Cost.** While one of the build's tables has a dropped column: two queries to prepare an `INSERT` without a column list, up to three more if it has an asterisk, and a function call for each inserted row.
 A correct `INSERT` whose source can neither be planned by itself nor named, such as `SELECT * FROM unnest(?)` with a row type, needs a column list.
 
 **Tests.** `BuildStatementsTest.refusesInsertWhoseValuesWouldShift`, `runsInsertWhoseValuesKeepTheirColumns` and `refusesInsertThatWasPreparedForOtherVersion`.
-The expected failures are `insertsByPositionIntoCopyThatFunctionCreates` and `insertsByPositionInComputedStatement`.
+The expected failures are `insertsByPositionIntoCopyThatFunctionCreates`, `insertsQueryOfClientWithoutLibraryByPosition` and `insertsByPositionInComputedStatement`.

@@ -20,6 +20,7 @@ Only the current pause is in the log: a new leader asks again for an accepted se
 
 **Cost.** One more pass over the tokens of each statement, and up to 10,000 names in a process. A service that names the table holds the contract even if it uses no dropped column.
 
-**Tests.** `SqlTableChangeTest.holdsContractUntilServiceThatUsesTableDeclaresIt`, `UndeclaredTablesTest`. `ColumnLimitsTest.keepsColumnThatClientWithoutLibraryReads` is an expected failure.
+**Tests.** `SqlTableChangeTest.holdsContractUntilServiceThatUsesTableDeclaresIt`, `UndeclaredTablesTest`. The expected failures are `ColumnLimitsTest.keepsColumnThatClientWithoutLibraryReads` and `keepsColumnThatFunctionReadsWithComputedNames`, and `SqlTableChangeTest.keepsColumnForUndeclaredServiceThatHasRunNoQuery`.
+A function whose text names the column holds the contract by itself.
 
 An independent tester (a model) showed that the pause outlived the rollback of the only change that dropped a column. It now ends then (`SqlTableChangeTest.endsPauseOfUndeclaredServiceWhenDroppingChangeIsRolledBack`).

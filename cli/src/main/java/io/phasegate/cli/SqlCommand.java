@@ -122,7 +122,7 @@ final class SqlCommand extends OperatorCommand {
     StoreConfig config = requireNonNull(options.loadCluster().stores().get(StoreKind.TABLE));
     try (Connection delegate =
         PostgresProvider.openConnection(SecretReferences.resolveOptions(config), table)) {
-      SqlSession session = table.openSqlSession(delegate, new TreeMap<>());
+      SqlSession session = table.openSqlSession(delegate, new TreeMap<>(tableVersions));
       if (session.tagStatements(sql, null).properties().contains(Property.ENDS_TRANSACTION)) {
         throw new PhasegateException(
             ErrorCode.FAILED_PRECONDITION,

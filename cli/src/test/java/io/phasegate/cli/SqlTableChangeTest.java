@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -261,6 +262,51 @@ class SqlTableChangeTest {
           .atMost(TestCluster.TIMEOUT)
           .until(() -> !cluster.nodes.runSuccessfully("status").contains("without declaring it"));
     }
+  }
+
+  @Test
+  void rollsBackChangeWhoseContractUndeclaredServiceHolds() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    try (Phasegate reports = createReportsBuilder("1").connect()) {
+      String query = "SELECT title FROM products WHERE id = 1";
+      executeUntilAccepted(reports, query);
+      applyBuild(RENAMED);
+      waitForStatus("reports uses without declaring it");
+
+      applyBuild(ORIGINAL);
+      cluster.nodes.runSuccessfully("rollback products");
+
+      waitForColumns("id", "title", "price");
+      assertThat(executeUntilAccepted(reports, query)).containsExactly("acme 0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing shows SQL before it runs", withExceptions = SQLException.class)
+  void keepsColumnForUndeclaredServiceThatHasRunNoQuery() throws Exception {
+    startCluster(1);
+    try (Phasegate reports = createReportsBuilder("1").connect()) {
+      cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
+      waitForColumns("id", "price", "name");
+      try (Connection connection = reports.getDataSource().getConnection();
+          Statement statement = connection.createStatement()) {
+        assertThat(statement.execute("SELECT title FROM products WHERE id = 1")).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void commandInsertsByPositionOfNamedVersion() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    applyBuild(
+        ORIGINAL.addVersion(2, columns -> columns.dropColumnAcceptingLoss("title", "'none'")));
+    cluster.nodes.runSuccessfully(
+        "sql --table-version products=2 --file "
+            + cluster.writeFile("INSERT INTO products VALUES (0, 7)"));
+    assertThat(cluster.executeSql("SELECT price FROM products WHERE id = 0"))
+        .containsExactly("7.00");
   }
 
   @Test

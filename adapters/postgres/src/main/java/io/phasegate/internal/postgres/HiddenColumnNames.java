@@ -46,6 +46,9 @@ final class HiddenColumnNames {
 
   /** Like {@link #hasDroppedColumns}, but with no query, and for every role. */
   boolean mayHaveDroppedColumns(FleetState state, Map<String, Integer> versions) {
+    if (lacksState(state, versions)) {
+      return true;
+    }
     for (Map.Entry<String, Integer> build : versions.entrySet()) {
       FormatState table =
           state.getFormatsOrDefault(build.getKey(), FormatState.getDefaultInstance());
@@ -56,6 +59,11 @@ final class HiddenColumnNames {
       }
     }
     return false;
+  }
+
+  /** A command of the operator names versions, but has no session that adopts a state. */
+  private static boolean lacksState(FleetState state, Map<String, Integer> versions) {
+    return state.getEpoch() == 0 && !versions.isEmpty();
   }
 
   private boolean mayHaveDroppedColumns(Map.Entry<String, Integer> build, ColumnChange change) {
@@ -71,6 +79,9 @@ final class HiddenColumnNames {
   boolean hasDroppedColumns(
       BaseConnection connection, FleetState state, Map<String, Integer> versions)
       throws SQLException {
+    if (lacksState(state, versions)) {
+      return ColumnReadiness.canReadChanges(connection);
+    }
     for (Map.Entry<String, Integer> build : versions.entrySet()) {
       FormatState table =
           state.getFormatsOrDefault(build.getKey(), FormatState.getDefaultInstance());

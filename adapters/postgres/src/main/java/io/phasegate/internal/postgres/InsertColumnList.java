@@ -20,6 +20,7 @@ import org.postgresql.core.BaseConnection;
  */
 final class InsertColumnList {
   static final String WRONG_VERSION = "PG011";
+  private static final Set<String> QUERY_NAME_STARTS = Set.of("WITH", "RECURSIVE", ",");
   private static final Set<String> SELECT_LIST_ENDS =
       Set.of(
           "FROM WHERE GROUP HAVING WINDOW ORDER LIMIT OFFSET FETCH UNION INTERSECT EXCEPT ON RETURNING"
@@ -58,21 +59,27 @@ final class InsertColumnList {
       return inserts;
     }
     for (Reference target : TableReferences.listReferences(sql, tokens)) {
-      if (!getText(tokens, target.firstIndex() - 1).equals("INTO")) {
+      int intoIndex =
+          target.firstIndex() - (getText(tokens, target.firstIndex() - 1).equals("ONLY") ? 2 : 1);
+      if (!getText(tokens, intoIndex).equals("INTO")) {
         continue;
       }
       int next = target.lastIndex() + 1;
-      if (getText(tokens, target.firstIndex() - 2).equals("INSERT")) {
+      if (getText(tokens, intoIndex - 1).equals("INSERT")) {
         addInsert(tokens, target, getText(tokens, next).equals("AS") ? next + 2 : next, inserts);
         continue;
       }
-      for (; next < tokens.size() && !getText(tokens, next).equals("MERGE"); next++) {
+      for (; next < tokens.size() && !startsMerge(tokens, next); next++) {
         if (getText(tokens, next).equals("INSERT") && getText(tokens, next - 1).equals("THEN")) {
           addInsert(tokens, target, next + 1, inserts);
         }
       }
     }
     return inserts;
+  }
+
+  private static boolean startsMerge(List<Token> tokens, int index) {
+    return getText(tokens, index).equals("MERGE") && getText(tokens, index + 1).equals("INTO");
   }
 
   /** Returns the index of the first token of the query that supplies the values. */
@@ -89,7 +96,8 @@ final class InsertColumnList {
     boolean isPositional = Set.of("WITH", "TABLE", "SELECT").contains(getText(tokens, index));
     if (getText(tokens, index).equals("WITH")) {
       while (index < tokens.size()
-          && !Set.of("SELECT", "VALUES", ")").contains(getText(tokens, index))) {
+          && (!Set.of("SELECT", "VALUES", ")").contains(getText(tokens, index))
+              || QUERY_NAME_STARTS.contains(getText(tokens, index - 1)))) {
         index = skipGroup(tokens, index);
       }
     }

@@ -131,6 +131,8 @@ class BuildStatementsTest extends SqlTableFixture {
               "INSERT INTO public.items AS i OVERRIDING USER VALUE VALUES (1 * 1, DEFAULT, concat('r', 'ed')) ON CONFLICT DO NOTHING",
               "INSERT INTO items (SELECT DISTINCT ON (id, name) id, NULL, (ARRAY['red', ''])[1] FROM sellers)",
               "INSERT INTO items WITH s (a) AS (VALUES (1)) SELECT count(*), NULL, 'red' FROM s",
+              "INSERT INTO items WITH values (a, b) AS (SELECT 1, 2) VALUES (1, NULL, 'red')",
+              "MERGE INTO ONLY items USING sellers merge ON false WHEN NOT MATCHED THEN INSERT VALUES (1, NULL, 'red')",
               "INSERT INTO items VALUES (1, NULL); UPDATE items SET color = 'red'",
               "MERGE INTO items USING sellers ON false WHEN NOT MATCHED THEN INSERT VALUES (1, NULL, 'red')")) {
         runAs(2, insert);
@@ -284,6 +286,51 @@ class BuildStatementsTest extends SqlTableFixture {
           assertThat(executeSql("DELETE FROM items RETURNING (id, brand, color)"))
               .containsExactly("(1,Ann,)");
         });
+  }
+
+  @Test
+  void insertsByPositionInProcessWithoutState() throws Exception {
+    dropTitle();
+    state = FleetState.getDefaultInstance();
+    runAs(2, "INSERT INTO items VALUES (1, NULL, 'red')");
+    assertThat(executeSql("SELECT color FROM items")).containsExactly("red");
+  }
+
+  @Test
+  void refusesOnlyShiftingValuesOfClientWithoutLibrary() throws Exception {
+    dropTitle();
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      TestDatabase.executeSql(connection, "SET phasegate.versions = 'items=2'");
+      for (String rows :
+          List.of("(1, NULL, 'it''s, (a)')", "(1, NULL, concat('a', 'b')), (2, NULL, '')")) {
+        assertThatThrownBy(
+                () -> TestDatabase.executeSql(connection, "INSERT INTO items VALUES " + rows))
+            .hasMessageContaining("needs a column list");
+      }
+      for (String rest :
+          List.of(
+              "VALUES (1)",
+              "VALUES (coalesce(NULL, 2))",
+              "VALUES ((ARRAY[3, 0])[1])",
+              "VALUES (4 /* a, b */)",
+              "VALUES (5, NULL, E'\\'', 'red')",
+              "VALUES (6, NULL, $$)$$, 'red')",
+              "VALUES (7, NULL, ')', 'red')",
+              "(id, color) VALUES (8, 'red')")) {
+        TestDatabase.executeSql(connection, "INSERT INTO items " + rest);
+      }
+      TestDatabase.executeSql(connection, "SET phasegate.versions = 'items=1'");
+      TestDatabase.executeSql(connection, "INSERT INTO items VALUES (9, 'a', 'Ann')");
+    }
+    assertThat(executeSql("SELECT count(*) FROM items")).containsExactly("9");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the trigger counts only VALUES", withExceptions = AssertionError.class)
+  void insertsQueryOfClientWithoutLibraryByPosition() throws Exception {
+    dropTitle();
+    executeSql("SET phasegate.versions = 'items=2'; INSERT INTO items SELECT 1, NULL, 'red'");
+    assertThat(executeSql("SELECT color FROM items")).containsExactly("red");
   }
 
   @Test

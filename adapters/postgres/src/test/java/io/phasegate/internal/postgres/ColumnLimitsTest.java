@@ -104,6 +104,19 @@ class ColumnLimitsTest extends SqlTableFixture {
   }
 
   @Test
+  @ExpectedToFail(value = "no text names the table", withExceptions = SQLException.class)
+  void keepsColumnThatFunctionReadsWithComputedNames() throws Exception {
+    executeSql(
+        """
+        CREATE FUNCTION read_value(source text, field text, OUT result text) LANGUAGE plpgsql
+          AS $$ BEGIN EXECUTE format('SELECT %I FROM %I', field, source) INTO result; END $$
+        """);
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    contractOldestVersion();
+    assertThat(executeSql("SELECT read_value('items', 'title')")).containsExactly("a");
+  }
+
+  @Test
   @ExpectedToFail(value = "nothing records a query", withExceptions = SQLException.class)
   void keepsColumnThatClientWithoutLibraryReads() throws Exception {
     applyChange(columns -> columns.renameColumn("title", "name"));

@@ -230,6 +230,21 @@ BEGIN
         (SELECT attnum FROM pg_attribute WHERE attrelid = parsed.target_id AND attname = column_name));
 END $$ SET standard_conforming_strings = on;
 
+-- Returns the entry for check_positional_inserts if the client's statement is an INSERT without a
+-- column list whose first row of VALUES is simple enough to count, and otherwise NULL.
+CREATE FUNCTION phasegate.describe_positional_insert(table_id oid) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  parsed record := phasegate.parse_insert(table_id);
+  row_text text := substring(regexp_replace(parsed.rest, '''[^''\\]*''', '', 'g')
+    FROM '(?i)^values\s*[(]((?:[^()]|[(][^()]*[)])*)[)]');
+BEGIN
+  IF row_text ~ '[][*"''\\]|--|[$](?![0-9])' THEN
+    RETURN NULL;
+  END IF;
+  RETURN encode(convert_to(parsed.target_id::text, 'UTF8'), 'hex') || ':'
+    || cardinality(string_to_array(' ' || regexp_replace(row_text, '[(][^()]*[)]', '', 'g'), ','));
+END $$ SET standard_conforming_strings = on;
+
 -- Fails if an INSERT without a column list of the client's statement assigns its values to other
 -- columns than it would without hidden_names. The wrapper describes each as TARGET:COUNT:SOURCE:LIST,
 -- with the number of its values or the table that has as many columns, and the list that it has added.
@@ -240,6 +255,7 @@ DECLARE
   root_id oid := coalesce(pg_partition_root(table_id)::oid, table_id);
   statement_key text := concat_ws(':', extract(epoch FROM statement_timestamp()), root_id, writer_version);
   insert_comment text;
+  entries text[] := '{}';
   entry text;
   target_id regclass;
   value_count integer;
@@ -252,10 +268,13 @@ BEGIN
   END IF;
   statement_key := set_config('phasegate.checked_inserts', statement_key, true);
   insert_comment := split_part(current_query(), '*/', 2);
-  IF starts_with(insert_comment, '/*phasegate-inserts ') IS NOT TRUE THEN
-    RETURN;
+  IF starts_with(insert_comment, '/*phasegate-inserts ') THEN
+    entries := (string_to_array(insert_comment, ' '))[2:];
+  ELSIF current_setting('phasegate.versions', true) <> '' THEN
+    -- The client may lack the wrapper.
+    entries := array_remove(ARRAY[phasegate.describe_positional_insert(table_id)], NULL);
   END IF;
-  FOREACH entry IN ARRAY (string_to_array(insert_comment, ' '))[2:] LOOP
+  FOREACH entry IN ARRAY entries LOOP
     target_id := to_regclass(convert_from(decode(split_part(entry, ':', 1), 'hex'), 'UTF8'));
     CONTINUE WHEN coalesce(pg_partition_root(target_id), target_id)::oid IS DISTINCT FROM root_id;
     value_count := nullif(split_part(entry, ':', 2), '');
