@@ -13,6 +13,7 @@ The server checks that a generated column's expression is immutable before it ad
 ## Fix
 
 The planner also checks the expression with that cast. An unfinished change of release 0.2.0 that fails the check is undone and refused, unless builds already use it. Its converted rows cannot be told from written ones, so that one continues.
+A fixed time zone in its trigger would be a guess: nothing records the zone of the backfill or of any writer, and it would make the rows wrong where all sessions share another zone.
 
 ## Cost
 
@@ -20,4 +21,4 @@ Implicit casts that the server marks as stable, such as from an enum or a date t
 
 ## Tests
 
-`ColumnLossTest.refusesCastThatDependsOnTimeZone`
+`ColumnLossTest.refusesCastThatDependsOnTimeZone`. `PlanUpgradeTest.convertsAlikeInEachTimeZoneIfBuildsUseChange` is an expected failure.

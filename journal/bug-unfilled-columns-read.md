@@ -35,5 +35,13 @@ A default passed the first check, which tested only for NULL (`attached-partitio
 Two gaps of K3 remained. A role without access to the schema skipped the check; it now reads a copy of the stages from a function's body in `pg_proc`, which a trigger maintains.
 A comment was rejected because a restore can omit it, and a grant because it would open the schema's functions to every role.
 After the contract an answer held for the connection's life, which a pooler or `pg_restore --clean` extends past a restore. It now always expires, so those two queries are a lasting cost.
-A pooler that switches to a restored server within 500 ms of a check can still pass queries for the rest of that time; closing that would add two round trips to every query.
 Tests: `ColumnReadinessTest.refusesUnfilledColumnsForRoleThatCannotReadSchema`, `refusesRestoredColumnsOnConnectionThatStaysOpenAfterContract`.
+
+## Fourth attempt
+
+A pooler that switched to a restored server within 500 ms of a check passed queries for the rest of that time. Behind a pooler, which is recognized by its process ID, each result is now checked.
+That costs one more round trip for each query of a build whose table has an added column, also after the contract. The check takes the transaction's snapshot, so `SET TRANSACTION` must precede even a `SHOW`.
+Test: `ColumnReadinessTest.refusesResultOfPoolerWhoseServerIsRestoredDuringLease`.
+
+A direct connection ends with its server, and keeps the lease. It outlives only a restore into the running database, which would have to drop and reload the table within those 500 ms
+(`refusesColumnsThatAreRestoredDuringLease`, an expected failure). The check after each result would close that too, at a round trip for every query of every application.

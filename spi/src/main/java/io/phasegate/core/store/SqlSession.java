@@ -131,6 +131,14 @@ public interface SqlSession {
     return Optional.empty();
   }
 
+  /**
+   * Like {@link #findUnfilledTable}, but repeats no answer if the query that has just run can have
+   * reached another server.
+   */
+  default Optional<String> findUnfilledTableAfterQuery(FleetState state) throws SQLException {
+    return findUnfilledTable(state);
+  }
+
   /** Stops the server from keeping the result type of {@code statement}. */
   void disableServerPreparation(Statement statement) throws SQLException;
 

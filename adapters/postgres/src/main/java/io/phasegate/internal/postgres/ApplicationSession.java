@@ -155,6 +155,11 @@ final class ApplicationSession implements SqlSession {
   }
 
   @Override
+  public Optional<String> findUnfilledTableAfterQuery(FleetState state) throws SQLException {
+    return table.columnReadiness.findUnfilledTableAfterQuery(driverConnection, state, versions);
+  }
+
+  @Override
   public boolean adoptColumnTypes(FleetState state) {
     boolean pending = SqlTableRules.hasPendingWidening(state);
     if (state.getWideningEpoch() > 0) {

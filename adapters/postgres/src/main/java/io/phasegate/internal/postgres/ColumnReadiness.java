@@ -37,7 +37,7 @@ final class ColumnReadiness {
 
   private record Attempt(String format, int version, long startEpoch) {}
 
-  private record Lease(List<Attempt> attempts, long startNanos) {}
+  private record Lease(List<Attempt> attempts, long startNanos, boolean usesPooler) {}
 
   private final Map<BaseConnection, Lease> leases =
       Collections.synchronizedMap(new WeakHashMap<>());
@@ -68,8 +68,33 @@ final class ColumnReadiness {
         return Optional.of(rows.getString(1));
       }
     }
-    leases.put(connection, new Lease(attempts, nowNanos));
+    boolean usesPooler = lease == null ? usesPooler(connection) : lease.usesPooler();
+    leases.put(connection, new Lease(attempts, nowNanos, usesPooler));
     return Optional.empty();
+  }
+
+  /** Like {@link #findUnfilledTable}, but a pooler can change its server during a lease. */
+  Optional<String> findUnfilledTableAfterQuery(
+      BaseConnection connection, FleetState state, Map<String, Integer> versions)
+      throws SQLException {
+    Lease lease = leases.get(connection);
+    if (lease != null && lease.usesPooler()) {
+      // One round trip, because this source needs no privilege.
+      try (ResultSet rows =
+          connection.execSQLQuery(formatQuery(lease.attempts(), PUBLISHED_CHANGES))) {
+        if (rows.next()) {
+          leases.remove(connection);
+        }
+      }
+    }
+    return findUnfilledTable(connection, state, versions);
+  }
+
+  /** A pooler reports a process ID of its own. */
+  private static boolean usesPooler(BaseConnection connection) throws SQLException {
+    try (ResultSet row = connection.execSQLQuery("SELECT pg_backend_pid()")) {
+      return row.next() && row.getInt(1) != connection.getBackendPID();
+    }
   }
 
   /** A query must also work after SET ROLE. Unlike a statement, this begins no transaction. */

@@ -1,10 +1,13 @@
 package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.phasegate.harness.servers.PgBouncer;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +96,29 @@ class ColumnReadinessTest extends SqlTableFixture {
       executeSql("UPDATE phasegate.column_changes SET stage = 'BACKFILL'");
       clockOffsetNanos = ColumnReadiness.LEASE_DURATION.toNanos();
       assertThat(isReady(connection, state, 2)).isFalse();
+    }
+  }
+
+  @Test
+  void refusesResultOfPoolerWhoseServerIsRestoredDuringLease() throws Exception {
+    assumeTrue(
+        PgBouncer.findExecutable().isPresent() || "true".equals(System.getenv("CI")),
+        PgBouncer.INSTALL_HINT);
+    executeSql("CREATE TABLE items (title text)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    ColumnReadiness stopped = new ColumnReadiness(() -> 0);
+    try (Connection direct = POSTGRES.database.openConnection();
+        PgBouncer pooler = new PgBouncer(directory, POSTGRES.database.server);
+        Connection connection = DriverManager.getConnection(pooler.getUri())) {
+      FleetState state = loadState(direct);
+      BaseConnection pooled = connection.unwrap(BaseConnection.class);
+      Map<String, Integer> versions = Map.of("items", 2);
+      assertThat(stopped.findUnfilledTable(pooled, state, versions)).isEmpty();
+      assertThat(stopped.findUnfilledTableAfterQuery(pooled, state, versions)).isEmpty();
+
+      executeSql("UPDATE phasegate.column_changes SET stage = 'BACKFILL'");
+      assertThat(stopped.findUnfilledTableAfterQuery(pooled, state, versions)).contains("items");
+      assertThat(stopped.findUnfilledTable(pooled, state, versions)).contains("items");
     }
   }
 

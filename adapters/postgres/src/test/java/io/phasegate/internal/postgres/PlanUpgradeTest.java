@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A column change that release 0.2.0 has left unfinished. */
 class PlanUpgradeTest extends SqlTableFixture {
@@ -53,6 +54,26 @@ class PlanUpgradeTest extends SqlTableFixture {
     assertThatThrownBy(() -> executeSql("INSERT INTO items VALUES ('ABCD')"))
         .hasMessageContaining("\"by_url\"");
     assertThat(describeTable()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing records the time zone of the converted rows",
+      withExceptions = AssertionError.class)
+  void convertsAlikeInEachTimeZoneIfBuildsUseChange() throws Exception {
+    executeSql("CREATE TABLE items (local_time timestamp)");
+    applyChange(
+        columns -> columns.addColumn("instant", "timestamptz", "local_time AT TIME ZONE 'UTC'"));
+    downgradeChange();
+    executeSql(
+        "UPDATE phasegate.column_changes SET plan = replace(plan, ' AT TIME ZONE ''UTC''::text', '')");
+    advanceUntilIdle();
+    for (String zone : List.of("UTC", "Asia/Tokyo")) {
+      executeSql(
+          "SET TimeZone = '%s'; SET phasegate.versions = 'items=1'; INSERT INTO items VALUES ('2020-01-01')"
+              .formatted(zone));
+    }
+    assertThat(executeSql("SELECT count(DISTINCT instant) FROM items")).containsExactly("1");
   }
 
   @ParameterizedTest

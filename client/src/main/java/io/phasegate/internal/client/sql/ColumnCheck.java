@@ -36,7 +36,7 @@ record ColumnCheck(SqlSession session, OperationRunner runner, Admission admissi
       Attempt admitted = admission.getAttempt();
       Optional<String> problem =
           session.getTransactionState() == SqlSession.TransactionState.IDLE
-              ? findProblem(admitted.state())
+              ? session.findUnfilledTable(admitted.state()).map(ColumnCheck::formatProblem)
               : Optional.empty();
       if (problem.isEmpty()) {
         return admitted.state();
@@ -73,7 +73,8 @@ record ColumnCheck(SqlSession session, OperationRunner runner, Admission admissi
 
   /** The process can have paused between {@link #waitForColumns} and its statement. */
   void checkResult(FleetState stateAtStart) throws SQLException {
-    Optional<String> problem = findProblem(stateAtStart);
+    Optional<String> problem =
+        session.findUnfilledTableAfterQuery(stateAtStart).map(ColumnCheck::formatProblem);
     if (problem.isPresent()) {
       throw new SQLException(
           "the result of the statement is withheld, because " + problem.get(),
@@ -81,11 +82,7 @@ record ColumnCheck(SqlSession session, OperationRunner runner, Admission admissi
     }
   }
 
-  private Optional<String> findProblem(FleetState state) throws SQLException {
-    return session
-        .findUnfilledTable(state)
-        .map(
-            table ->
-                "the database lacks the filled columns of this build's version of table=" + table);
+  private static String formatProblem(String table) {
+    return "the database lacks the filled columns of this build's version of table=" + table;
   }
 }
