@@ -10,6 +10,9 @@ Found by an independent tester (a model), as a lead. Cases: none.
 normalization, such as a change of case; `ColumnMappingTest.storesValueOfWriteVersionInSharedColumn` failed. It would begin only at the switch, as an outage of the writes.
 An earlier refusal has the same evidence: two different values, which do not show whether the application's queries understand the new one. The mapping does not either, because the type is the same.
 
+Two narrower refusals were considered, and not built. A column that two versions give to fields of different names is also every plain rename of a field. A number that differs between the two forms is also a `down` that rounds or clamps.
+Both would refuse the same change of an application that reads only through the library, which is correct, and which release 0.2.0 admits.
+
 A mapping with a new column for the new unit keeps both values.
 
 **Test.** The expected failure `ColumnMappingTest.keepsValueOfOlderVersionInSharedColumn`.
