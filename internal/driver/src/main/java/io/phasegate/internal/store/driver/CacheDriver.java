@@ -2,6 +2,7 @@ package io.phasegate.internal.store.driver;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
@@ -46,7 +47,8 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
   private final Map<Integer, Semaphore> offerPermits = new ConcurrentHashMap<>();
 
   /** The operator's client repeats its command after 1 s, so a repetition joins a slower check. */
-  private final Map<String, CompletableFuture<Void>> copyChecksByNodeId = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Void>> checksByReplacement =
+      new ConcurrentHashMap<>();
 
   private final List<AdaptiveTimeout> foregroundTimeouts;
   private final ChannelPool channelPool;
@@ -93,10 +95,13 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
         .thenCompose(unused -> checkMajorityAnswers())
         .thenCompose(
             unused ->
-                copyChecksByNodeId.compute(
-                    nodeId,
-                    (id, check) ->
-                        check == null || check.isDone() ? checkNoPeerCopies(id) : check));
+                checksByReplacement.compute(
+                    nodeId + " " + address,
+                    (key, check) ->
+                        check == null || check.isDone()
+                            ? CompletableFuture.allOf(
+                                checkPeerAddresses(nodeId, address), checkNoPeerCopies(nodeId))
+                            : check));
   }
 
   @Override
@@ -124,6 +129,51 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
                         .formatted(address, answer.getValue()));
               }
             });
+  }
+
+  /**
+   * The map lacks the original addresses. So replacements whose file names each other would form a
+   * group of their own, and copy nothing.
+   */
+  private CompletableFuture<Void> checkPeerAddresses(String nodeId, Address address) {
+    int shard = config.nodes().stream().map(NodeConfig::id).toList().indexOf(nodeId);
+    CacheReplicaMap replicaMap = routes.replicaMap();
+    return CompletableFuture.allOf(
+        config.getReplicas(shard / getReplicaCount()).stream()
+            .filter(
+                peer ->
+                    !peer.id().equals(nodeId) && !replicaMap.containsReplacedAddresses(peer.id()))
+            .map(peer -> checkPeerAddress(address, peer))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> checkPeerAddress(Address replacement, NodeConfig peer) {
+    return channelPool
+        .getChannel(replacement)
+        .call(CacheMethods.GET_PEER_ADDRESS, StringValue.of(peer.id()), BACKGROUND_TIMEOUT)
+        .thenApply(StringValue::getValue)
+        .thenCompose(
+            address ->
+                isAddressOfNode(address, peer)
+                    .thenAccept(
+                        isMember -> {
+                          if (!isMember) {
+                            throw new PhasegateException(
+                                ErrorCode.FAILED_PRECONDITION,
+                                "the node at address=%s has nodeId=%s at address=%s instead of address=%s; stop every waiting replacement, then start and replace one at a time, each with a cluster file that lacks the later moves"
+                                    .formatted(replacement, peer.id(), address, peer.address()));
+                          }
+                        }));
+  }
+
+  /** The node's own cluster file may spell its address differently. */
+  private CompletableFuture<Boolean> isAddressOfNode(String address, NodeConfig node) {
+    return address.equals(node.address().toString())
+        ? CompletableFuture.completedFuture(true)
+        : channelPool
+            .getChannel(node.address())
+            .call(CacheMethods.GET_ADDRESS, Empty.getDefaultInstance(), BACKGROUND_TIMEOUT)
+            .handle((answer, error) -> error == null && answer.getValue().equals(address));
   }
 
   /** Replacing a replica that has its entries, while a peer still copies them, would lose them. */
@@ -213,7 +263,7 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
 
   private Routes createRoutes(CacheReplicaMap replicaMap) {
     return new Routes(
-        replicaMap.getGeneration(),
+        replicaMap,
         config.nodes().stream()
             .map(node -> channelPool.getChannel(getReplicaAddress(replicaMap, node)))
             .toList());
@@ -301,5 +351,9 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
     return super.convertRecords(request);
   }
 
-  private record Routes(long generation, List<RpcChannel> channels) {}
+  private record Routes(CacheReplicaMap replicaMap, List<RpcChannel> channels) {
+    long generation() {
+      return replicaMap.getGeneration();
+    }
+  }
 }

@@ -107,6 +107,16 @@ public final class CacheMethods {
           Priority.CONTROL,
           Set.of(Role.COORDINATOR, Role.NODE));
 
+  /** Returns the address of the node that the replica's cluster file has for the given peer ID. */
+  public static final RpcMethod<StringValue, StringValue> GET_PEER_ADDRESS =
+      new RpcMethod<>(
+          575,
+          "cache.getPeerAddress",
+          StringValue.parser(),
+          StringValue.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
+
   /** Returns whether the peer with the given node ID refuses the replica's connections. */
   public static final RpcMethod<StringValue, BoolValue> PROBE_PEER =
       new RpcMethod<>(

@@ -127,6 +127,12 @@ public final class CacheNode implements NodeService {
         .register(
             CacheMethods.PROBE_PEER,
             (peer, nodeId) -> node.copier.probePeer(nodeId.getValue()).thenApply(BoolValue::of));
+    context
+        .handlers()
+        .register(
+            CacheMethods.GET_PEER_ADDRESS,
+            (peer, nodeId) ->
+                node.copier.readPeerAddress(nodeId.getValue()).thenApply(StringValue::of));
     RemovalReceiver removals = new RemovalReceiver(memory, node.fence, node.startNumbers);
     context
         .handlers()

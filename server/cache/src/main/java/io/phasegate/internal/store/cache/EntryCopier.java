@@ -23,6 +23,7 @@ import io.phasegate.protocol.CopiedEntries;
 import io.phasegate.protocol.CopiedEntry;
 import io.phasegate.protocol.CopiedKey;
 import io.phasegate.protocol.CopiedKeyPage;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryCopyRequest;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
@@ -30,6 +31,7 @@ import io.phasegate.protocol.RemovalEvidence;
 import io.phasegate.protocol.WriteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
@@ -195,8 +197,8 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
   }
 
   /**
-   * The replica answers for the keys that it lacks only if waiting would save no entry: a peer is
-   * not running, or has restarted too.
+   * The replica answers for the keys that it lacks only if waiting would save no entry: with the
+   * peers that are not running, or have restarted too, a majority has lost its memory.
    */
   private void handleFailure(PhasegateException failure) {
     if (failure.getCode() == ErrorCode.OVERLOADED) {
@@ -212,26 +214,34 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
                             .handle(
                                 (entries, error) -> error == null && entries.getCopyIncomplete()))
                 .toList());
+    String reason = COPYING_REASON + ", which failed: " + failure.getMessage();
     Futures.collectResults(peers.stream().map(this::isRefusingConnections).toList())
         .thenApplyAsync(
             refusals -> {
               refusedByPeer = failure.getCode() == ErrorCode.NOT_FOUND;
-              boolean isReady = !refusedByPeer && refusals.contains(true);
-              if (isReady) {
-                memory.setAwaitingCopies(false);
+              int stoppedCount = refusedByPeer ? 0 : Collections.frequency(refusals, true);
+              if (stoppedCount == 0) {
+                unreadyReason = reason;
+              } else if (formsMajority(stoppedCount)) {
+                setState(/* awaitingCopies= */ false, null);
               }
-              unreadyReason =
-                  isReady ? null : COPYING_REASON + ", which failed: " + failure.getMessage();
-              return isReady;
+              return stoppedCount;
             },
             eventLoop)
         .thenAcceptBothAsync(
             incompleteCopies,
-            (isReady, incomplete) -> {
-              memory.setAwaitingCopies(!isReady && !incomplete.contains(true));
+            (stoppedCount, incomplete) -> {
+              boolean isLost =
+                  formsMajority(stoppedCount + Collections.frequency(incomplete, true));
+              setState(!isLost, isLost && stoppedCount > 0 ? null : reason);
               eventLoop.schedule(RETRY_DELAY, this::copyNextPage);
             },
             eventLoop);
+  }
+
+  /** Returns whether this replica and {@code peerCount} others are a majority of the group. */
+  private boolean formsMajority(int peerCount) {
+    return 2 * peerCount >= peers.size();
   }
 
   private void setState(boolean awaitingCopies, @Nullable String reason) {
@@ -307,7 +317,7 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
     }
     CopiedEntry latest = holder.getEntries(index);
     List<RemovalEvidence> evidence = new ArrayList<>();
-    for (CopiedEntries response : responses) {
+    for (CopiedEntries response : selectWitnesses(responses)) {
       CopiedEntry entry = response.getEntries(index);
       if (entry.getRevision() == 0
           && WriteOrders.compareOrders(entry.getOrder(), latest.getOrder()) >= 0) {
@@ -334,6 +344,16 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
       }
       return !verdicts.equals(EnumSet.of(Verdict.NOT_REPLACED, Verdict.PENDING));
     }
+  }
+
+  /**
+   * Omits the peers that are copying too, if the others are a majority of the group: one of those
+   * has then applied each acknowledged write.
+   */
+  private static List<CopiedEntries> selectWitnesses(List<CopiedEntries> responses) {
+    List<CopiedEntries> complete =
+        responses.stream().filter(response -> !response.getCopyIncomplete()).toList();
+    return 2 * complete.size() > responses.size() + 1 ? complete : responses;
   }
 
   private static void storeEntry(
@@ -414,6 +434,28 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
         .findFirst()
         .map(this::probeAddress)
         .orElseGet(() -> CompletableFuture.completedFuture(false));
+  }
+
+  /**
+   * Returns the address that the peer {@code nodeId} has in its own cluster file, or in this node's
+   * if it does not answer. Thread-safe.
+   */
+  CompletableFuture<String> readPeerAddress(String nodeId) {
+    Address address =
+        peers.stream()
+            .filter(peer -> peer.id().equals(nodeId))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new PhasegateException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "the cluster file of nodeId=%s lacks its peer nodeId=%s"
+                            .formatted(context.node().id(), nodeId)))
+            .address();
+    return channels
+        .getChannel(address)
+        .call(CacheMethods.GET_ADDRESS, Empty.getDefaultInstance(), CALL_TIMEOUT)
+        .handle((answer, error) -> error == null ? answer.getValue() : address.toString());
   }
 
   private CompletableFuture<Boolean> probeAddress(NodeConfig peer) {

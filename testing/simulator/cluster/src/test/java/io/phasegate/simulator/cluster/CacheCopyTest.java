@@ -26,6 +26,7 @@ import io.phasegate.protocol.VersionCounts;
 import io.phasegate.protocol.WriteOrder;
 import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -248,6 +249,34 @@ class CacheCopyTest extends AccountFixture {
   }
 
   @Test
+  void refusesReplacementWhoseFileHasTheLaterMoves() {
+    setEntries();
+    Map<String, String> hosts = Map.of("cache-1", "new-1", "cache-2", "new-2", "cache-3", "new-3");
+    List.of("cache-1", "cache-2", "cache-3").forEach(nodeId -> startReplacement(nodeId, hosts));
+
+    assertThatThrownBy(() -> runReplaceCommand("cache-1", "new-1"))
+        .hasMessageContaining("has nodeId=cache-2 at address=new-2:7000");
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void keepsEntriesThroughMovesWhoseFilesHaveTheEarlierOnes() {
+    setEntries();
+    Map<String, String> hosts = new HashMap<>();
+
+    for (int number = 1; number <= 3; number++) {
+      String nodeId = "cache-" + number;
+      hosts.put(nodeId, "new-" + number);
+      startReplacement(nodeId, hosts);
+      runReplaceCommand(nodeId, "new-" + number);
+      simulation.runFor(Duration.ofSeconds(2));
+      cluster.getNode(nodeId).getProcess().kill();
+    }
+
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
   void replacementAcknowledgesNoInvalidationBeforeTheCommand() {
     startReplacement("cache-1", "new-1");
     RpcChannel channel =
@@ -385,11 +414,23 @@ class CacheCopyTest extends AccountFixture {
   }
 
   private SimulatedNode startReplacement(String nodeId, String host) {
+    return startReplacement(nodeId, Map.of(nodeId, host));
+  }
+
+  private SimulatedNode startReplacement(String nodeId, Map<String, String> hostsByNodeId) {
     ClusterConfig config = cluster.getConfig();
     StoreConfig cache = config.getStore(StoreKind.CACHE);
-    NodeConfig replacement = new NodeConfig(nodeId, new Address(host, 7000), 0);
+    NodeConfig replacement =
+        new NodeConfig(nodeId, new Address(hostsByNodeId.get(nodeId), 7000), 0);
     List<NodeConfig> nodes =
-        cache.nodes().stream().map(node -> node.id().equals(nodeId) ? replacement : node).toList();
+        cache.nodes().stream()
+            .map(
+                node ->
+                    hostsByNodeId.containsKey(node.id())
+                        ? new NodeConfig(
+                            node.id(), new Address(hostsByNodeId.get(node.id()), 7000), 0)
+                        : node)
+            .toList();
     SimulatedNode started =
         new SimulatedNode(
             simulation,
