@@ -48,6 +48,7 @@ final class Delivery {
   private final Set<Integer> stepShards = new TreeSet<>();
   private final Set<Integer> failedShards = new TreeSet<>();
   private boolean earlierShardsKnown;
+  private volatile boolean fenced;
   private boolean hasRefusedStep;
   private boolean ended;
 
@@ -130,6 +131,9 @@ final class Delivery {
 
   /** Completes when {@link #getCommittedSteps} has all the steps of earlier deliveries. */
   CompletableFuture<Void> fenceEarlierDeliveries() {
+    if (fenced) {
+      return CompletableFuture.allOf();
+    }
     return Futures.whenAllComplete(
             listEarlierShards().stream()
                 .map(shard -> client.getFenceLimiter().runTask(() -> fenceShard(shard)))
@@ -268,6 +272,7 @@ final class Delivery {
 
   private synchronized void markEarlierShardsKnown() {
     earlierShardsKnown = true;
+    fenced = true;
   }
 
   private CompletableFuture<Void> fenceShard(int shard) {

@@ -130,15 +130,31 @@ final class MessageReceiver<T> {
       // Its receive began before the pause.
       return CompletableFuture.completedFuture(postponeMessage(delivery));
     }
-    return delivery.isSuspect()
-        ? isolation
-            .tryRunAlone(
-                permits,
-                options.visibilityTimeout(),
-                delivery.isLastAttempt(),
-                () -> handleDelivery(delivery))
-            .orElseGet(() -> CompletableFuture.completedFuture(postponeMessage(delivery)))
-        : handleDelivery(delivery);
+    return delivery.isSuspect() ? startSuspect(delivery) : handleDelivery(delivery);
+  }
+
+  /**
+   * Fences first, so that an outage of the table pauses no consumer. During the start delay the
+   * pause comes first, because another message could end the process before the fence.
+   */
+  private CompletableFuture<Settlement> startSuspect(Delivery delivery) {
+    if (!isolation.getStartDelay().hasEnded() || permits.isClosed()) {
+      return isolateSuspect(delivery);
+    }
+    return delivery
+        .fenceEarlierDeliveries()
+        .thenCompose(unused -> isolateSuspect(delivery))
+        .exceptionally(fenceError -> postponeAfterFailure(delivery, fenceError));
+  }
+
+  private CompletableFuture<Settlement> isolateSuspect(Delivery delivery) {
+    return isolation
+        .tryRunAlone(
+            permits,
+            options.visibilityTimeout(),
+            delivery.isLastAttempt(),
+            () -> handleDelivery(delivery))
+        .orElseGet(() -> CompletableFuture.completedFuture(postponeMessage(delivery)));
   }
 
   private CompletableFuture<Settlement> handleDelivery(Delivery delivery) {
@@ -151,11 +167,12 @@ final class MessageReceiver<T> {
         .thenCompose(unused -> delivery.startAttempt())
         .thenComposeAsync(
             unused -> runHandler(delivery), client.getRunner().getApplicationExecutor())
-        .exceptionally(
-            fenceError -> {
-              reportFailure(fenceError);
-              return postponeMessage(delivery);
-            });
+        .exceptionally(fenceError -> postponeAfterFailure(delivery, fenceError));
+  }
+
+  private Settlement postponeAfterFailure(Delivery delivery, Throwable error) {
+    reportFailure(error);
+    return postponeMessage(delivery);
   }
 
   private CompletableFuture<Settlement> runHandler(Delivery delivery) {

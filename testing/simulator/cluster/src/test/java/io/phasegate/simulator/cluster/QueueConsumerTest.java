@@ -349,6 +349,32 @@ class QueueConsumerTest extends QueueFixture {
   }
 
   @Test
+  void suspectPausesNoOtherQueueDuringOutageOfTable() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    for (int crashCount = 0; crashCount < 2; crashCount++) {
+      Worker<Payment> crashing = new Worker<>(DUAL_BUILD);
+      crashing.payments.consumeAsync(OPTIONS, message -> new CompletableFuture<>());
+      simulation.runFor(Duration.ofSeconds(1));
+      crashing.process.kill();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    worker.dropTrafficTo(StoreKind.TABLE);
+    worker.receipts.consumeAsync(OPTIONS, QueueFixture::acknowledgeMessage);
+    simulation.runFor(Duration.ofSeconds(1));
+    worker.payments.consumeAsync(OPTIONS, QueueFixture::acknowledgeMessage);
+
+    for (int messageCount = 0; messageCount < 20; messageCount++) {
+      simulation.awaitResult(worker.receipts.enqueueAsync(PAYMENT)).getOrThrow();
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(countPendingMessages("receipts")).isZero();
+    }
+
+    assertThat(countPendingMessages("payments")).isOne();
+    simulation.getNetwork().healPartitions();
+    waitUntil(() -> countPendingMessages("payments") == 0);
+  }
+
+  @Test
   void suspectRunsBeforePoisonMessageOfConsumerThatStartsJustBeforeItsOwn() {
     worker.enqueuePayments(List.of(PAYMENT));
     for (int startCount = 0; startCount < 2; startCount++) {
