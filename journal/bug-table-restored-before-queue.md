@@ -21,6 +21,10 @@ that touched one stored range overwrote each other's union. The second fault was
 
 **Limit.** If only some table shards are recovered, an intact one still knows the message as settled. The outcome is then that of recovering those shards alone.
 
+**Open.** Another independent tester (a model) restored the queue first, while a consumer ran (case `queue-then-table-restore-drops-messages`). The consumer acknowledged the restored messages, whose steps the table still had, and the table's restore then removed those.
+No fix is possible within the stores: until the second restore, this is a restore of the queue alone, which must drain, and afterwards neither store has the messages. The runbook had offered that order without stopping the applications, and no longer does.
+`runsStepOfBackupWhoseQueueIsRestoredFirstWhileConsumerRuns` is expected to fail.
+
 The follow-ups of the backup have [their own fix](bug-table-restore-loses-follow-ups.md).
 
 **Tests.** `EarlierGenerationTest`: `handlesBacklogOfBackupWhoseTableIsRestoredBeforeItsQueue`, `runsEachStepOfBackupOnceInAnyOrderOfRestores`, `removesMarkersOfBacklogThatIsHandledAfterTableRestore`;

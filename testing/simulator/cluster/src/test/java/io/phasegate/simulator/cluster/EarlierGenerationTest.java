@@ -164,6 +164,21 @@ class EarlierGenerationTest extends RecoveryFixture {
   }
 
   @Test
+  @ExpectedToFail("The consumer acknowledges the message for the table that is then replaced")
+  void runsStepOfBackupWhoseQueueIsRestoredFirstWhileConsumerRuns() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    SimulatedDisk tableImage = createImage("table");
+    SimulatedDisk queueImage = createImage("queue");
+    worker.payments.consumeAsync(OPTIONS, this::applyPayment);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    recoverFromImage("queue", queueImage);
+    recoverFromImage("table", tableImage);
+
+    assertThat(worker.getBalance("alice")).isEqualTo(100);
+  }
+
+  @Test
   void deliversFollowUpOfBackupWhoseQueueIsRestoredFirst() {
     assertThat(countFollowUpsAfterRestores(List.of("queue", "table"))).isOne();
   }
