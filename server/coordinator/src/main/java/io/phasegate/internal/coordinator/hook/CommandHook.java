@@ -2,6 +2,7 @@ package io.phasegate.internal.coordinator.hook;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,9 +15,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class CommandHook extends BlockingHook {
   private final List<String> command;
+  private final Duration timeout;
 
-  CommandHook(List<String> command, Executor executor) {
+  CommandHook(List<String> command, Duration timeout, Executor executor) {
     super(executor);
+    this.timeout = timeout;
     this.command = command;
   }
 
@@ -30,8 +33,8 @@ final class CommandHook extends BlockingHook {
     Process process = builder.start();
     try {
       process.getOutputStream().close();
-      if (!process.waitFor(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-        throw new IOException(describeCommand() + " exceeded timeout=" + TIMEOUT);
+      if (!process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+        throw new IOException(describeCommand() + " exceeded timeout=" + timeout);
       }
       if (process.exitValue() != 0) {
         throw new IOException(describeCommand() + " ended with exitCode=" + process.exitValue());
@@ -43,7 +46,11 @@ final class CommandHook extends BlockingHook {
       Thread.currentThread().interrupt();
       throw new IOException(describeCommand() + " was interrupted", e);
     } finally {
+      // A child stops being a descendant when its parent ends, so the list comes first.
+      List<ProcessHandle> descendants =
+          process.isAlive() ? process.descendants().toList() : List.of();
       process.destroyForcibly();
+      descendants.forEach(ProcessHandle::destroyForcibly);
     }
   }
 

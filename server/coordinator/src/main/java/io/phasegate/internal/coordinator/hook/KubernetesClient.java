@@ -84,6 +84,7 @@ final class KubernetesClient {
     connection.setReadTimeout((int) readTimeout.toMillis());
     connection.setRequestProperty("Accept", "application/json");
     connection.setRequestProperty("Authorization", "Bearer " + readToken());
+    ResponseHeaders.awaitStatus(connection, readTimeout);
     try {
       return connection.getInputStream();
     } catch (IOException e) {

@@ -30,8 +30,8 @@ public interface OrchestratorHook {
           ErrorCode.INVALID_ARGUMENT, "set only one of hookUrl and hookCommand");
     }
     return url == null
-        ? new CommandHook(config.hookCommand(), executor)
-        : new UrlHook(url, executor, environment::getMonotonicNanos);
+        ? new CommandHook(config.hookCommand(), BlockingHook.TIMEOUT, executor)
+        : new UrlHook(url, BlockingHook.TIMEOUT, executor, environment::getMonotonicNanos);
   }
 
   /** Completes with true only if the member can never run again. A failure excludes nobody. */

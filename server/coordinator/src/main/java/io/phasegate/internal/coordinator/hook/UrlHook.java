@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -18,10 +19,12 @@ import java.util.stream.Collectors;
 /** Sends a GET request with the identity as URL-encoded query parameters. */
 final class UrlHook extends BlockingHook {
   private final URI uri;
+  private final Duration timeout;
   private final LongSupplier nanoClock;
 
-  UrlHook(String url, Executor executor, LongSupplier nanoClock) {
+  UrlHook(String url, Duration timeout, Executor executor, LongSupplier nanoClock) {
     super(executor);
+    this.timeout = timeout;
     this.nanoClock = nanoClock;
     try {
       uri = new URI(url);
@@ -46,19 +49,17 @@ final class UrlHook extends BlockingHook {
                         + "="
                         + URLEncoder.encode(entry.getValue(), StandardCharsets.UTF_8))
             .collect(Collectors.joining("&", uri.getRawQuery() == null ? "?" : "&", ""));
-    long deadlineNanos = nanoClock.getAsLong() + TIMEOUT.toNanos();
+    long deadlineNanos = nanoClock.getAsLong() + timeout.toNanos();
     HttpURLConnection connection =
         (HttpURLConnection) URI.create(uri + query).toURL().openConnection();
     try {
       connection.setInstanceFollowRedirects(false);
-      connection.setConnectTimeout((int) TIMEOUT.toMillis());
-      connection.setReadTimeout((int) TIMEOUT.toMillis());
-      if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+      connection.setConnectTimeout((int) timeout.toMillis());
+      connection.setReadTimeout((int) timeout.toMillis());
+      int status = ResponseHeaders.awaitStatus(connection, timeout);
+      if (status != HttpURLConnection.HTTP_OK) {
         throw new IOException(
-            "the hook at host="
-                + uri.getHost()
-                + " answered with status="
-                + connection.getResponseCode());
+            "the hook at host=" + uri.getHost() + " answered with status=" + status);
       }
       return readBody(connection, deadlineNanos);
     } finally {
@@ -73,7 +74,7 @@ final class UrlHook extends BlockingHook {
     while (body.size() <= MAX_ANSWER_BYTES) {
       int nextByte = input.read();
       if (nanoClock.getAsLong() - deadlineNanos > 0) {
-        throw new IOException("the hook at host=" + uri.getHost() + " exceeded timeout=" + TIMEOUT);
+        throw new IOException("the hook at host=" + uri.getHost() + " exceeded timeout=" + timeout);
       }
       if (nextByte < 0) {
         if (body.size() < connection.getContentLengthLong()) {

@@ -7,13 +7,18 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.phasegate.protocol.MemberIdentity;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,7 @@ class OrchestratorHookTest {
                 "-c",
                 "[ \"$PHASEGATE_INSTANCE\" = \"$0\" ] && echo terminated || echo running",
                 INSTANCE),
+            BlockingHook.TIMEOUT,
             Runnable::run);
     assertThat(isTerminated(hook, INSTANCE)).isTrue();
     assertThat(isTerminated(hook, "web-2")).isFalse();
@@ -51,6 +57,7 @@ class OrchestratorHookTest {
                 "-c",
                 "while [ -d \"$0\" ]; do sleep 1; done 2>&1 & echo terminated",
                 directory.toString()),
+            BlockingHook.TIMEOUT,
             Runnable::run);
 
     // The JDK closes the pipe after the exit, unless the caller has begun to read it.
@@ -59,10 +66,64 @@ class OrchestratorHookTest {
     }
   }
 
+  /**
+   * The child holds a named pipe open, so the reader sees its end only when the child has ended.
+   */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void commandThatTimesOutLeavesNoChild(@TempDir Path directory) throws Exception {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    OrchestratorHook hook =
+        new CommandHook(
+            List.of(
+                "sh",
+                "-c",
+                "(echo started; while [ -p \"$0\" ]; do sleep 1 >&-; done) >\"$0\" 2>&- & wait",
+                pipe.toString()),
+            Duration.ofSeconds(5),
+            task -> new Thread(task).start());
+
+    CompletableFuture<Boolean> answer = hook.isTerminated(MemberIdentity.getDefaultInstance());
+
+    assertThat(Files.readAllLines(pipe)).containsExactly("started");
+    assertThatThrownBy(answer::join).hasMessageContaining("exceeded timeout=");
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void limitsDurationOfHeaders() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      OrchestratorHook hook =
+          new UrlHook(
+              "http://localhost:" + server.getLocalPort(),
+              Duration.ofSeconds(3),
+              task -> new Thread(task).start(),
+              System::nanoTime);
+      CompletableFuture<Boolean> answer = hook.isTerminated(MemberIdentity.getDefaultInstance());
+
+      try (Socket socket = server.accept()) {
+        OutputStream output = socket.getOutputStream();
+        output.write("HTTP/1.1 200 OK\r\nX-Padding: ".getBytes(StandardCharsets.UTF_8));
+        assertThatThrownBy(
+                () -> {
+                  while (true) {
+                    output.write('x');
+                    Thread.sleep(50);
+                  }
+                })
+            .isInstanceOf(IOException.class);
+      }
+
+      assertThatThrownBy(answer::join).hasMessageContaining("exceeded timeout=");
+    }
+  }
+
   @Test
   void failingCommandExcludesNobody() {
     OrchestratorHook hook =
-        new CommandHook(List.of("sh", "-c", "echo terminated; exit 3"), Runnable::run);
+        new CommandHook(
+            List.of("sh", "-c", "echo terminated; exit 3"), BlockingHook.TIMEOUT, Runnable::run);
     assertThatThrownBy(() -> isTerminated(hook, INSTANCE)).hasMessageContaining("exitCode=3");
   }
 
@@ -90,6 +151,7 @@ class OrchestratorHookTest {
       OrchestratorHook hook =
           new UrlHook(
               "http://localhost:" + server.getAddress().getPort() + "/instances?zone=a",
+              BlockingHook.TIMEOUT,
               Runnable::run,
               System::nanoTime);
       assertThat(isTerminated(hook, INSTANCE)).isTrue();
@@ -102,7 +164,8 @@ class OrchestratorHookTest {
   @Test
   void refusesOversizedAnswer() {
     OrchestratorHook hook =
-        new CommandHook(List.of("printf", "terminated%300s", "=false"), Runnable::run);
+        new CommandHook(
+            List.of("printf", "terminated%300s", "=false"), BlockingHook.TIMEOUT, Runnable::run);
 
     assertThatThrownBy(() -> isTerminated(hook, INSTANCE)).hasMessageContaining("maxBytes=256");
   }
@@ -142,7 +205,10 @@ class OrchestratorHookTest {
     try {
       OrchestratorHook hook =
           new UrlHook(
-              "http://localhost:" + server.getAddress().getPort(), Runnable::run, nanoClock);
+              "http://localhost:" + server.getAddress().getPort(),
+              BlockingHook.TIMEOUT,
+              Runnable::run,
+              nanoClock);
       assertThatThrownBy(() -> isTerminated(hook, INSTANCE)).hasMessageContaining(expectedMessage);
     } finally {
       server.stop(0);
