@@ -13,8 +13,11 @@ An application could use up the generations with false epochs. So a claim of ove
 The only safe rule is a generation at every start of the whole cluster. That would pause every change and fence every queued message on every table shard after each power failure, and two such restores could still not be ordered.
 A wall clock shows only that time has passed. `RecoveryTest.restoreOfAllVolumeSnapshotsStartsGenerationWithoutMarkerFile` stays expected to fail.
 
-**Remains.** A surviving process reveals only a restore that lost a step, and only when it reaches the coordinator. If no shard answers within 3 s, the coordinator starts unchecked:
-waiting longer would take `status` away while the only database is down.
+**Remains.** A surviving process reveals only a restore that lost a step, and only when it reaches the coordinator.
+
+**No shard answers.** After 3 s the coordinator used to start unchecked, since waiting would take `status` away while the only database is down. It now serves, but leaves its start unconfirmed
+and keeps polling. Meanwhile it applies each command and registration to a copy of its state, and refuses one that raises the epoch. That step could not have completed without a shard
+(`restartedCoordinatorsDeferOnlyStepsUntilAShardAnswers`). It costs one copy of the state for each such request, and 3 s for each further leader.
 
 **Cost.** A start of all coordinators takes up to 3 s longer if no shard answers. Such a recovery pauses the changes, unless the restore was marked.
 

@@ -17,6 +17,7 @@ import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.coordinator.term.CommandLog;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.runtime.Disk;
@@ -51,6 +52,12 @@ final class Replica implements CommandLog {
   private final RaftGroup<CompletableFuture<AdminResult>> group;
   private @Nullable Leader leader;
   private long leadershipChangeCount;
+
+  /**
+   * The poll of a leader that serves before any shard has answered since a restart of all replicas.
+   */
+  private volatile @Nullable CompletableFuture<Long> lateFenceEpoch;
+
   private volatile @Nullable String recoveryWaitReason;
 
   /**
@@ -115,22 +122,52 @@ final class Replica implements CommandLog {
 
   @Override
   public CompletableFuture<AdminResult> appendCommand(LogCommand.Builder command) {
-    if (group.isLeader()
-        && !group.isStartConfirmed()
-        && !command.hasObservedFenceEpoch()
-        && !command.hasRecovery()) {
-      return CompletableFuture.failedFuture(
-          new PhasegateException(
-              ErrorCode.UNAVAILABLE,
-              "all coordinators have restarted, and their leader is reading a shard's fence"));
-    }
     command
         .setEncodingVersion(CoordinatorState.ENCODING_VERSION)
         .setFencesRemovedFormat(command.getAdmin().hasRemoveFormat())
         .setTimeMillis(context.environment().getWallClockMillis());
+    LogCommand built = command.build();
+    if (!group.isLeader()
+        || group.isStartConfirmed()
+        || built.hasObservedFenceEpoch()
+        || built.hasRecovery()) {
+      return proposeCommand(built);
+    }
+    if (lateFenceEpoch == null) {
+      return createFenceWaitFailure();
+    }
+    // The steps that no application or operator requests need the answer of a shard anyway.
+    if (!built.hasAdmin() && built.getRegister().getKind() != MemberKind.APPLICATION) {
+      return proposeCommand(built);
+    }
+    return CompletableFuture.supplyAsync(() -> isEpochRaisedBy(built), getLoop())
+        .thenCompose(isRaised -> isRaised ? createFenceWaitFailure() : proposeCommand(built));
+  }
+
+  private CompletableFuture<AdminResult> proposeCommand(LogCommand command) {
     return group
-        .proposeCommand(command.build().toByteString(), Priority.CONTROL)
+        .proposeCommand(command.toByteString(), Priority.CONTROL)
         .thenCompose(Function.identity());
+  }
+
+  private static CompletableFuture<AdminResult> createFenceWaitFailure() {
+    return CompletableFuture.failedFuture(
+        new PhasegateException(
+            ErrorCode.UNAVAILABLE,
+            "all coordinators have restarted, and their leader waits for the fence of a table or queue shard"));
+  }
+
+  /** Applies {@code command} to a copy of the state. Call it on the loop. */
+  private boolean isEpochRaisedBy(LogCommand command) {
+    CoordinatorState copy = new CoordinatorState(replicatedState.getState().toSnapshot());
+    long epoch = copy.getSteps().getCommittedEpoch();
+    try {
+      copy.applyCommand(command);
+    } catch (PhasegateException refusal) {
+      // The log gives the caller the same refusal.
+      return false;
+    }
+    return copy.getSteps().getCommittedEpoch() > epoch;
   }
 
   private void handleAppliedCommand() {
@@ -146,6 +183,10 @@ final class Replica implements CommandLog {
 
   private void handleLeadershipChange(boolean isLeader) {
     leadershipChangeCount++;
+    if (lateFenceEpoch != null) {
+      lateFenceEpoch.cancel(/* mayInterruptIfRunning= */ false);
+      lateFenceEpoch = null;
+    }
     recoveryWaitReason = null;
     if (leader != null) {
       leader.close();
@@ -221,19 +262,48 @@ final class Replica implements CommandLog {
     FenceSurvey.readFirstFenceEpoch(context.environment(), stores, committed)
         .thenCompose(
             epoch ->
-                epoch > committed.getEpoch()
-                    ? appendCommand(LogCommand.newBuilder().setObservedFenceEpoch(epoch))
-                    : CompletableFuture.completedFuture(AdminResult.getDefaultInstance()))
+                reportFenceEpoch(epoch.orElse(0L), committed)
+                    .thenApply(result -> epoch.isPresent()))
+        .whenCompleteAsync(
+            (hasFence, error) -> {
+              if (error != null) {
+                getLoop().schedule(BEGIN_TERM_RETRY_DELAY, () -> beginTerm(changeCount));
+                return;
+              }
+              if (hasFence) {
+                group.confirmStart();
+              } else {
+                checkLateFence(changeCount, committed);
+              }
+              beginTerm(changeCount);
+            },
+            getLoop());
+  }
+
+  /** Lets the term begin, so that status and sessions work while no shard answers. */
+  private void checkLateFence(long changeCount, FleetState committed) {
+    if (changeCount != leadershipChangeCount) {
+      return;
+    }
+    lateFenceEpoch = FenceSurvey.awaitAnyFenceEpoch(context.environment(), stores, committed);
+    lateFenceEpoch
+        .thenComposeAsync(epoch -> reportFenceEpoch(epoch, committed), getLoop())
         .whenCompleteAsync(
             (result, error) -> {
               if (error == null) {
                 group.confirmStart();
-                beginTerm(changeCount);
               } else {
-                getLoop().schedule(BEGIN_TERM_RETRY_DELAY, () -> beginTerm(changeCount));
+                getLoop()
+                    .schedule(BEGIN_TERM_RETRY_DELAY, () -> checkLateFence(changeCount, committed));
               }
             },
             getLoop());
+  }
+
+  private CompletableFuture<AdminResult> reportFenceEpoch(long epoch, FleetState committed) {
+    return epoch > committed.getEpoch()
+        ? appendCommand(LogCommand.newBuilder().setObservedFenceEpoch(epoch))
+        : CompletableFuture.completedFuture(AdminResult.getDefaultInstance());
   }
 
   /** Appends a command first, which numbers this term's rounds above those of earlier leaders. */
@@ -246,7 +316,7 @@ final class Replica implements CommandLog {
       return;
     }
     recoveryWaitReason = null;
-    if (!group.isStartConfirmed()) {
+    if (!group.isStartConfirmed() && lateFenceEpoch == null) {
       checkFirstFence(changeCount);
       return;
     }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,15 +28,16 @@ import java.util.stream.IntStream;
 public final class FenceSurvey {
   private static final Duration FIRST_FENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final long NO_ANSWER = -1;
 
   private FenceSurvey() {}
 
   /**
    * Returns the highest fence epoch of the first shard that answers in each of the table and the
    * queue. One store is not enough: it may be new, or restored together with the coordinator. A
-   * store that does not answer in time counts as 0.
+   * store that does not answer in time is omitted, and the result is empty if none has answered.
    */
-  public static CompletableFuture<Long> readFirstFenceEpoch(
+  public static CompletableFuture<Optional<Long>> readFirstFenceEpoch(
       Environment environment, Stores stores, FleetState ownState) {
     List<CompletableFuture<Long>> epochs = new ArrayList<>();
     stores
@@ -47,7 +49,20 @@ public final class FenceSurvey {
               }
             });
     return Futures.collectResults(epochs)
-        .thenApply(results -> results.stream().reduce(0L, Math::max));
+        .thenApply(
+            results ->
+                results.isEmpty()
+                    ? Optional.of(0L)
+                    : results.stream().filter(epoch -> epoch != NO_ANSWER).reduce(Math::max));
+  }
+
+  /** Polls until some table or queue shard reports its fence epoch, or the result is cancelled. */
+  public static CompletableFuture<Long> awaitAnyFenceEpoch(
+      Environment environment, Stores stores, FleetState ownState) {
+    CompletableFuture<Long> epoch = new CompletableFuture<>();
+    visitShards(
+        stores, (store, shard) -> pollFenceEpoch(environment, store, shard, ownState, epoch));
+    return epoch;
   }
 
   private static CompletableFuture<Long> readStoreEpoch(
@@ -57,7 +72,7 @@ public final class FenceSurvey {
       pollFenceEpoch(environment, store, shard, ownState, epoch);
     }
     if (!epoch.isDone()) {
-      environment.schedule(FIRST_FENCE_TIMEOUT, () -> epoch.complete(0L));
+      environment.schedule(FIRST_FENCE_TIMEOUT, () -> epoch.complete(NO_ANSWER));
     }
     return epoch;
   }

@@ -17,6 +17,7 @@ import io.phasegate.internal.consensus.RaftHost;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.PauseChange;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.PromoteChange;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
@@ -571,8 +572,9 @@ class RecoveryTest extends RecoveryFixture {
     checkCachedRows(laterWorker);
   }
 
-  @Test
-  void restoredCoordinatorReadsFenceBeforeItRepeatsLostEpoch() {
+  @ParameterizedTest
+  @ValueSource(ints = {2_500, 9_000})
+  void restoredCoordinatorReadsFenceBeforeItRepeatsLostEpoch(int storePauseMillis) {
     worker.stop();
     Map<String, SimulatedDisk> images = createAllImages("coordinator");
     cluster
@@ -588,7 +590,8 @@ class RecoveryTest extends RecoveryFixture {
     storeNodes.forEach(node -> node.getProcess().pause());
     images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
     simulation.schedule(
-        Duration.ofMillis(2_500), () -> storeNodes.forEach(node -> node.getProcess().resume()));
+        Duration.ofMillis(storePauseMillis),
+        () -> storeNodes.forEach(node -> node.getProcess().resume()));
 
     cluster.startApplication(
         "later", builder -> builder.format(Format.define("later", 1, JsonCodec.of(Amount.class))));
@@ -596,6 +599,34 @@ class RecoveryTest extends RecoveryFixture {
 
     assertThat(cluster.getStatus().getCommittedState().getFormatsMap())
         .containsKeys("lost", "later");
+  }
+
+  @Test
+  void restartedCoordinatorsDeferOnlyStepsUntilAShardAnswers() {
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_SWITCH);
+    cluster.runUntilPhase(FORMAT, Phase.EXPANDED);
+    long epoch = getFenceEpoch();
+    List<SimulatedNode> storeNodes =
+        cluster.getNodes().stream()
+            .filter(node -> node.getId().matches("(table|queue)-.*"))
+            .toList();
+    storeNodes.forEach(node -> node.getProcess().pause());
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.getNode(cluster.getStatus().getLeaderNodeId()).restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    new Worker<>(DUAL_BUILD);
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setPause(PauseChange.newBuilder().setFormat(FORMAT)));
+    assertThatThrownBy(() -> cluster.rollBackChange(FORMAT))
+        .hasMessageContaining("waits for the fence");
+    assertThat(cluster.getStatus().getCommittedState().getEpoch()).isEqualTo(epoch);
+
+    storeNodes.forEach(node -> node.getProcess().resume());
+    cluster.rollBackChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+    assertThat(Generations.getGeneration(getFenceEpoch())).isZero();
   }
 
   @Test
