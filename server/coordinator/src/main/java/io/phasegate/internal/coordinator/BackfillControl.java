@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Connects the backfill to the changes: it passes on their settings and collects its counts. */
 final class BackfillControl implements BackfillHost {
@@ -101,17 +102,27 @@ final class BackfillControl implements BackfillHost {
 
   /**
    * Returns the named jobs, and a check for the converters of each build that is ahead of the
-   * writers.
+   * writers. A failed check outlasts the revert of its build, which therefore stays refused.
    */
   Set<RecordPass> listPasses() {
     CoordinatorState state = term.getState();
     Set<RecordPass> passes = new LinkedHashSet<>(state.getBackfill().listJobs());
-    for (FormatCapability capability : state.getPlanner().listCheckedCapabilities()) {
+    List<FormatCapability> capabilities = state.getPlanner().listCheckedCapabilities();
+    List<RecordPass> checks =
+        Stream.concat(
+                capabilities.stream().map(RecordPasses::createCheck),
+                state
+                    .getBackfill()
+                    .listRevertedFailedChecks(state.getSteps().getCommittedState(), capabilities)
+                    .stream()
+                    .filter(check -> !state.getChanges().isRollingBack(check.getFormat())))
+            .toList();
+    for (RecordPass check : checks) {
       boolean paused =
-          state.getChanges().listUnfinishedChanges(capability.getFormat()).stream()
+          state.getChanges().listUnfinishedChanges(check.getFormat()).stream()
               .anyMatch(change -> !change.getPauseReason().isEmpty());
       passes.add(
-          RecordPasses.createCheck(capability).toBuilder()
+          check.toBuilder()
               .setPaused(paused)
               .setMaxRecordsPerSecond(MAX_CHECKED_RECORDS_PER_SECOND)
               .build());

@@ -9,10 +9,12 @@ import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.QuarantinedRecord;
 import io.phasegate.internal.protocol.ShardCheckpoint;
 import io.phasegate.internal.spi.RecordPasses;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.StoreKind;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +22,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The replicated part of the backfill: checkpoints and quarantine lists. */
@@ -28,6 +32,10 @@ public final class BackfillState {
   static final int MAX_QUARANTINED_RECORDS = 10_000;
 
   private static final int MAX_JOB_COUNT = 4096;
+
+  /** Matches the key of a {@link RecordPasses#createCheck}. */
+  private static final Pattern CHECK_KEY_PATTERN =
+      Pattern.compile("(?<format>.+)/(?<name>check:v(?<version>[0-9]+):[0-9a-f]+)");
 
   private final NavigableMap<String, FormatBackfill> formats = new TreeMap<>();
 
@@ -205,6 +213,33 @@ public final class BackfillState {
 
   private static String formatCheckKey(FormatCapability capability) {
     return RecordPasses.formatKey(RecordPasses.createCheck(capability));
+  }
+
+  /**
+   * Returns the failed checks whose version is above the write version, and above every version of
+   * {@code capabilities}.
+   */
+  public List<RecordPass> listRevertedFailedChecks(
+      FleetState state, List<FormatCapability> capabilities) {
+    List<RecordPass> checks = new ArrayList<>();
+    for (String key : listCheckKeys()) {
+      FormatBackfill stored = getStoredBackfill(key);
+      Matcher parts = CHECK_KEY_PATTERN.matcher(key);
+      if (stored.getQuarantinedRecordsCount() == 0 || !parts.matches()) {
+        continue;
+      }
+      String format = parts.group("format");
+      int version = Integer.parseInt(parts.group("version"));
+      if (state.containsFormats(format)
+          && state.getFormatsOrThrow(format).getWriteVersion() < version
+          && capabilities.stream()
+              .filter(capability -> capability.getFormat().equals(format))
+              .flatMap(capability -> capability.getVersionsList().stream())
+              .allMatch(layout -> layout.getVersion() < version)) {
+        checks.add(RecordPass.newBuilder().setFormat(format).setName(parts.group("name")).build());
+      }
+    }
+    return checks;
   }
 
   List<String> listCheckKeys() {

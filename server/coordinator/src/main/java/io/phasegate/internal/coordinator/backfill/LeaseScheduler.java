@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -36,6 +35,8 @@ final class LeaseScheduler {
   /** Longer than the retries of one store call. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(45);
 
+  private static final Duration WORKER_IDLE_TIMEOUT = Duration.ofMinutes(2);
+
   private static final int REPORTS_BEFORE_SPLIT = 3;
   private static final LeaseTerms REVOKED = LeaseTerms.newBuilder().setRevoked(true).build();
 
@@ -46,7 +47,9 @@ final class LeaseScheduler {
   private final Map<ShardId, Integer> shardLeaseCounts = new HashMap<>();
   private final Map<String, Integer> formatLeaseCounts = new HashMap<>();
   private final Map<String, String> formatFailures = new HashMap<>();
-  private final Set<Peer> connectedWorkers = new HashSet<>();
+
+  /** The time of the latest request or lease of each connected worker. */
+  private final Map<Peer, Long> workerActivityNanos = new HashMap<>();
 
   /** The shards that may have a range to lease. Groups and their shards are served round robin. */
   private final Map<ShardGroup, Set<ShardJob>> candidates = new LinkedHashMap<>();
@@ -61,7 +64,7 @@ final class LeaseScheduler {
   }
 
   CompletableFuture<BackfillTask> acquireTask(Peer peer, AcquireTaskRequest request) {
-    if (connectedWorkers.add(peer)) {
+    if (workerActivityNanos.put(peer, context.getNowNanos()) == null) {
       peer.addCloseListener(() -> context.executor().execute(() -> removeWorker(peer)));
     }
     CompletableFuture<BackfillTask> response = workers.addWaiter(peer, request);
@@ -163,8 +166,10 @@ final class LeaseScheduler {
         .orElse("");
   }
 
-  boolean isLastWorkerConnected(FormatJob job) {
-    return job.lastWorker != null && connectedWorkers.contains(job.lastWorker);
+  /** A paused worker, or one whose converters hang, keeps its connection and asks for no range. */
+  boolean isLastWorkerActive(FormatJob job) {
+    Long activityNanos = job.lastWorker == null ? null : workerActivityNanos.get(job.lastWorker);
+    return activityNanos != null && !context.hasElapsed(activityNanos, WORKER_IDLE_TIMEOUT);
   }
 
   boolean lacksWorker(FormatJob job) {
@@ -267,6 +272,7 @@ final class LeaseScheduler {
     ShardJob shard = lease.shard;
     shard.job.lastLeaseNanos = context.getNowNanos();
     shard.job.lastWorker = lease.worker;
+    workerActivityNanos.replace(lease.worker, context.getNowNanos());
     budget.recordLease(shard.id.store(), shard.job.getPolicy().maxRecordsPerSecond() > 0);
     LeaseTerms.Builder terms =
         LeaseSizing.createTerms(
@@ -308,7 +314,7 @@ final class LeaseScheduler {
   }
 
   private void removeWorker(Peer peer) {
-    connectedWorkers.remove(peer);
+    workerActivityNanos.remove(peer);
     workers.removeWaiters(peer);
     returnLeases(lease -> lease.worker.equals(peer));
   }

@@ -129,7 +129,7 @@ final class PassRegistry {
       // The failed records count only once they are in the log, where they precede the scan's end.
       return !stored.getScanFinished();
     }
-    return scheduler.isLastWorkerConnected(job)
+    return scheduler.isLastWorkerActive(job)
         || !context.hasElapsed(
             job.lastLeaseNanos, stored.getHadWorker() ? NEXT_LEASE_TIMEOUT : FIRST_LEASE_TIMEOUT);
   }

@@ -152,6 +152,77 @@ class RecordPassTest extends AccountFixture {
     assertThat(countUnfinishedChecks()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deploymentWaitsForAConnectedWorkerOnlyWhileItAsksForRanges(boolean isPaused) {
+    writeRows();
+    startCanaryWithoutBackfill();
+    List.of("table-1", "table-2", "table-3")
+        .forEach(nodeId -> simulation.getNetwork().dropTraffic("worker", nodeId));
+    Application<AccountV2> worker = startApplication("worker", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    if (isPaused) {
+      worker.process.pause();
+    }
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(countUnfinishedChecks()).isOne();
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(countUnfinishedChecks()).isEqualTo(isPaused ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rewrite", "retry", "discard", "correction"})
+  void revertedBuildStaysRefusedUntilItsFailureIsResolved(String resolution) {
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    applyStrictBuild();
+    Application<AccountV2> canary = startApplication("canary", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(5));
+    canary.stop();
+    applyBuild(OLD_BUILD);
+    simulation.runFor(Duration.ofSeconds(10));
+    cluster.getNode(cluster.getStatus().getLeaderNodeId()).restart();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(isDeployable(STRICT_BUILD)).isFalse();
+    assertThat(isDeployable(OLD_BUILD)).isTrue();
+    assertThat(listQuarantine(FORMAT)).hasSize(1);
+
+    QuarantineRequest.Builder request = QuarantineRequest.newBuilder().setFormat(FORMAT);
+    switch (resolution) {
+      case "rewrite" -> old.put("broken", new AccountV1(7, "")).getOrThrow();
+      case "retry" ->
+          simulation.awaitResult(
+              cluster
+                  .getAdmin()
+                  .manageQuarantine(request.setAction(QuarantineRequest.Action.RETRY).build()));
+      case "discard" ->
+          simulation.awaitResult(
+              cluster
+                  .getAdmin()
+                  .manageQuarantine(
+                      request
+                          .setAction(QuarantineRequest.Action.DISCARD)
+                          .setId(listQuarantine(FORMAT).get(0).getId())
+                          .build()));
+      default ->
+          applyBuild(
+              OLD_BUILD.addVersion(
+                  2,
+                  JsonCodec.of(AccountV2.class),
+                  Converter.<AccountV1, AccountV2>of(row -> new AccountV2(row.balance(), ""))
+                      .withRevision(1),
+                  Converter.of(account -> new AccountV1(account.balance(), ""))));
+    }
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(listQuarantine(FORMAT)).isEmpty();
+    assertThat(cluster.getStatus().getPassesCount())
+        .isEqualTo(resolution.equals("correction") ? 1 : 0);
+    assertThat(isDeployable(STRICT_BUILD)).isTrue();
+  }
+
   @Test
   void deploymentWaitsForTheCheckOfAHotfixWithOtherConverters() {
     writeRows();
@@ -571,11 +642,15 @@ class RecordPassTest extends AccountFixture {
   }
 
   private void applyStrictBuild() {
+    applyBuild(STRICT_BUILD);
+  }
+
+  private void applyBuild(Format<?> format) {
     cluster.executeCommand(
         AdminCommand.newBuilder()
             .setApply(
                 ApplyBuild.newBuilder()
-                    .setBuild(describeBuild(STRICT_BUILD))
+                    .setBuild(describeBuild(format))
                     .setRevertWindowMillis(10_000)));
   }
 
