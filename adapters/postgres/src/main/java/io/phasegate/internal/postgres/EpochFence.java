@@ -23,7 +23,8 @@ record EpochFence(StoreKind kind) {
   /**
    * Durably refuses the epochs below {@code epoch}, and returns when none of their transactions is
    * in progress. After a lock timeout it terminates them and throws, so the caller repeats the
-   * call.
+   * call. It spares a statement that the server is executing, such as the commit of many rows, for
+   * up to five minutes.
    */
   void raiseMinimumEpoch(Pipeline pipeline, long epoch) throws SQLException {
     // The update orders concurrent calls, and makes the commit flush the sequence's log record.
@@ -55,7 +56,15 @@ record EpochFence(StoreKind kind) {
       pipeline.commit();
     } catch (SQLException e) {
       if (SqlErrors.isLockTimeout(e)) {
-        pipeline.addStatement(Sql.of("SELECT pg_terminate_backend(pid) FROM $1", staleLocks));
+        pipeline.addStatement(
+            Sql.of(
+                """
+            SELECT pg_terminate_backend(pid) FROM $1
+              AND pid NOT IN (SELECT pid FROM pg_stat_activity
+                WHERE state = 'active' AND query_start > now() - interval '5 minutes'
+                  AND (wait_event_type IS NULL OR wait_event_type IN ('IO', 'LWLock')))
+            """,
+                staleLocks));
         pipeline.commit();
       }
       throw e;
