@@ -107,7 +107,8 @@ final class Quarantine {
           .thenAcceptAsync(
               stored -> {
                 if (isReplaced(record, stored)) {
-                  releaseRecords(List.of(record));
+                  // An earlier change's backfill, or an edit of another field, repairs nothing.
+                  releaseRecords(List.of(record), /* canStillFail= */ stored.hasRecord());
                 }
               },
               context.executor());
@@ -116,16 +117,16 @@ final class Quarantine {
 
   /** Removes {@code records} from the list. The future completes on the event loop. */
   CompletableFuture<Void> releaseRecords(List<QuarantinedRecord> records) {
-    return releaseRecords(records, /* areUnchanged= */ false);
+    return releaseRecords(records, /* canStillFail= */ false);
   }
 
   /** A check scans again if the records can still fail, or if a full list has left others out. */
-  CompletableFuture<Void> releaseRecords(List<QuarantinedRecord> records, boolean areUnchanged) {
+  CompletableFuture<Void> releaseRecords(List<QuarantinedRecord> records, boolean canStillFail) {
     ReleaseQuarantine.Builder release =
         ReleaseQuarantine.newBuilder()
             .setRepeatsScan(
                 isCheck
-                    && (areUnchanged
+                    && (canStillFail
                         || getRecords().size() >= BackfillState.MAX_QUARANTINED_RECORDS));
     records.forEach(record -> release.addIds(record.getId()));
     return context

@@ -88,7 +88,7 @@ record QuarantineAction(
   private CompletableFuture<QuarantineResponse> retryRecords(List<QuarantinedRecord> records) {
     return recordAudit("retry of quarantinedRecordCount=" + records.size())
         .thenComposeAsync(
-            unused -> job.quarantine.releaseRecords(records, /* areUnchanged= */ true),
+            unused -> job.quarantine.releaseRecords(records, /* canStillFail= */ true),
             context.executor())
         .thenApplyAsync(
             unused -> {

@@ -13,6 +13,7 @@ import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.ApplyBuild;
 import io.phasegate.internal.protocol.CanDeployResponse;
 import io.phasegate.internal.protocol.HaltCause;
+import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.ListQuarantineRequest;
 import io.phasegate.internal.protocol.PassStatus;
 import io.phasegate.internal.protocol.Phase;
@@ -58,6 +59,39 @@ class RecordPassTest extends AccountFixture {
 
     assertThat(canary.get("broken")).contains(new AccountV2(7, ""));
     assertThat(isDeployable(STRICT_BUILD)).isTrue();
+  }
+
+  @Test
+  void rowThatEarlierChangeConvertsKeepsFailedChangeRevertible() {
+    Format<AccountV2> next =
+        DUAL_BUILD.addVersion(
+            3,
+            JsonCodec.of(AccountV2.class),
+            row -> new AccountV2(Math.toIntExact(row.balance()), row.email()),
+            row -> row);
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    old.stop();
+    Application<AccountV2> previous = startApplication("previous", DUAL_BUILD);
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_BACKFILL);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATING);
+    applyBuild(next);
+    startApplication("next", next);
+    previous.stop();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(listQuarantine(FORMAT)).hasSize(1);
+
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setPromote(
+                PromoteChange.newBuilder().setFormat(FORMAT).setHold(Hold.BEFORE_BACKFILL)));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(
+            cluster.getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getLiveVersionsList())
+        .doesNotContain(3);
+    assertThat(listQuarantine(FORMAT))
+        .singleElement()
+        .satisfies(record -> assertThat(record.getVersion()).isEqualTo(2));
   }
 
   @Test
