@@ -36,6 +36,19 @@ class DumpRestoreTest extends TableFixture {
     restoreDuringTransaction("public.items");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the restore drops only the objects that the dump has",
+      withExceptions = AssertionError.class)
+  void restoresDumpFromBeforeFormatIntoSameDatabase() throws Exception {
+    getStore().checkLink(0).join();
+    String dump = directory.resolve("dump").toString();
+    waitForSuccess(startProgram("pg_dump", "--format=custom", "--file=" + dump));
+    raiseFence(1, 1, 1);
+
+    waitForSuccess(startProgram("pg_restore", "--clean", "--single-transaction", dump));
+  }
+
   /**
    * The transaction has passed its fence, and locks {@code table} once the restore waits. In a
    * deadlock, the restore is then the session that the server aborts.

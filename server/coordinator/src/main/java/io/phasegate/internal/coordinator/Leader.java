@@ -197,7 +197,10 @@ final class Leader implements MembershipListener, AutoCloseable {
         .addProgress(statusReporter.createStatus(request.getFormat()))
         .setLeaderNodeId(nodeId)
         .addAllUnreadyNodes(health.listUnreadyNodes())
-        .addAllStoreErrors(health.listStoreErrors(recovery.listErrors()))
+        .addAllStoreErrors(
+            health.listStoreErrors(recovery.listErrors()).stream()
+                .map(barrier::addFenceFailure)
+                .toList())
         .putAllCleanupErrors(schemaMonitor.map(SchemaMonitor::getCleanupErrors).orElse(Map.of()))
         .addAllStaleWriters(staleWriters.listWriters())
         .addAllQueues(queues.listQueues(request.getFormat()))

@@ -232,6 +232,20 @@ class BarrierTest extends FleetFixture {
   }
 
   @Test
+  void addsFailureOfFenceToStoreError() {
+    startApplication("web", NEW_BUILD);
+    table.failsFence = true;
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(LONG_WAIT);
+    table.failsRecoveryCheck = true;
+    waitForStatus(status -> status.getStoreErrorsCount() > 0);
+    assertThat(getStatus().getStoreErrors(0).getMessage()).contains("rows_cart already exists");
+
+    table.failsFence = false;
+    waitForStatus(status -> !status.getStoreErrors(0).getMessage().contains("rows_cart"));
+  }
+
+  @Test
   void actionForContractHoldKeepsTheDelay() {
     startApplication("web", NEW_BUILD);
     AdminCommand.Builder start = createStart(FORMAT, 2, Hold.BEFORE_CONTRACT);

@@ -50,6 +50,8 @@ final class ControlOnlyStore extends StubStore {
   /** Makes {@link #getRecoveryState} throw, instead of returning a future. */
   boolean failsRecoveryCheck;
 
+  boolean failsFence;
+
   private final List<ShardControlState> shards;
 
   ControlOnlyStore(int shardCount, int quorumSize) {
@@ -74,6 +76,10 @@ final class ControlOnlyStore extends StubStore {
 
   @Override
   public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    if (failsFence) {
+      return CompletableFuture.failedFuture(
+          new PhasegateException(ErrorCode.INTERNAL, "relation rows_cart already exists"));
+    }
     return updateShard(
             request.getShard(), control -> FenceRules.raiseFence(control, request.getState()))
         .thenApply(control -> Empty.getDefaultInstance());

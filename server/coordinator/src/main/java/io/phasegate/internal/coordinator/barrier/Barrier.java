@@ -13,6 +13,7 @@ import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.coordinator.term.SessionTiming;
 import io.phasegate.internal.protocol.ConfirmRound;
 import io.phasegate.internal.protocol.Heartbeat;
+import io.phasegate.internal.protocol.StoreError;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
@@ -159,6 +160,19 @@ public final class Barrier {
     }
     return new BarrierProgress(
         Set.of(), getAdoptingSessionIds(), fenceSender.describeMissingShards());
+  }
+
+  /** A suspended store cannot resume without the fence, so its failure is the cause to report. */
+  public StoreError addFenceFailure(StoreError error) {
+    return fenceSender
+        .findFailure(error.getStore())
+        .filter(failure -> !failure.contains(error.getMessage()))
+        .map(
+            failure ->
+                error.toBuilder()
+                    .setMessage(error.getMessage() + "; the fence fails with " + failure)
+                    .build())
+        .orElse(error);
   }
 
   private Set<Long> getAdoptingSessionIds() {

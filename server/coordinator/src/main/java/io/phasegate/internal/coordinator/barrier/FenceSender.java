@@ -62,6 +62,10 @@ final class FenceSender {
     return Optional.ofNullable(broadcast).flatMap(ShardBroadcast::describeMissingShards);
   }
 
+  Optional<String> findFailure(StoreKind kind) {
+    return Optional.ofNullable(broadcast).flatMap(current -> current.findFailure(kind));
+  }
+
   /** A cache replica loses its fence in a restart, and an external one cannot ask for it. */
   private void refreshCacheFence(CacheStore cache) {
     IntStream.range(0, cache.getShardCount())

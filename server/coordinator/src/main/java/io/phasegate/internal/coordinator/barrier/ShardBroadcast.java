@@ -56,6 +56,11 @@ final class ShardBroadcast {
     return succeededShards.isQuorumOf(kind);
   }
 
+  /** Returns the last error of a store that lacks a quorum. */
+  Optional<String> findFailure(StoreKind kind) {
+    return Optional.ofNullable(lastFailures.get(kind)).filter(unused -> !hasQuorumOf(kind));
+  }
+
   /** Describes the shards that a quorum lacks, if it lacks any. */
   Optional<String> describeMissingShards() {
     return hasQuorum()
