@@ -17,4 +17,4 @@ Found by an independent tester (a model), area columns. Case: `baseline-deadlock
 The second turns an error that can be retried into a repeated effect. Existing triggers could be guarded, but not one that a later migration creates, and suppressing them needs a superuser.
 Revisions in a separate table were not built. Every read and conditional write would have to consult it, also after `enforce`, whose own trigger takes the same lock.
 
-**Test.** The case in `testing/known-issues`.
+**Test.** The case in `testing/known-issues`, and an expected failure in `ColumnLimitsTest`.

@@ -25,4 +25,4 @@ A replica that is cut off from both peers, or from one while the other copies, r
 **Tests.** `CacheCopyTest`, `RemovalSenderTest`, `MemoryLayoutTest`. A write after the skip is protected twice, by the revocation and by the removals that the third replica receives,
 so `keepsEntriesThatOneReplicaMissedAfterItSkippedRemovals` fails only without both.
 
-The same tester found that `cache replace` failed after taking effect if the cluster file had no store sections (`cache-replace-fails-without-layout`). It now uses the discovered layout; that fix has only its case, and no test.
+The same tester found that `cache replace` failed after taking effect if the cluster file had no store sections (`cache-replace-fails-without-layout`). It now uses the discovered layout (`CacheCommandsTest`).

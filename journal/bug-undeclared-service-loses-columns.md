@@ -14,7 +14,8 @@ Refusing the statement was rejected, because it would fail the service earlier t
 
 **Second attempt.** A tester (a model) found that the next heartbeat undid a `resume`, so a `WITH` query of the table's name held the contract forever (`resume-keeps-undeclared-pause`), and that a second
 service was forgotten with its process (`second-undeclared-service-forgotten`). The leader now remembers each service for each change, pauses for one after the other, and takes a `resume` for the acceptance of the named one.
-Only the current pause is in the log: a new leader asks again for an accepted service, and does not know a further one that has stopped.
+Only the current pause is in the log: a new leader asks again for an accepted service, and does not know a further one that has stopped
+(`SqlTableChangeTest.holdsContractForSecondStoppedServiceAfterLeaderChange`, expected to fail). Logging each service would fix that, and was not tried.
 
 **What stays.** No evidence exists of SQL that has not run, or whose process ended before its next heartbeat or before the change. PostgreSQL has no trigger for a query, so a client without the library is not seen either.
 

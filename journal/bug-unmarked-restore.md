@@ -13,6 +13,10 @@ An application could use up the generations with false epochs. So a claim of ove
 The only safe rule is a generation at every start of the whole cluster. That would pause every change and fence every queued message on every table shard after each power failure, and two such restores could still not be ordered.
 A wall clock shows only that time has passed. `RecoveryTest.restoreOfAllVolumeSnapshotsStartsGenerationWithoutMarkerFile` stays expected to fail.
 
+**Failed attempt.** The coordinator suspended every shard whose replicas had all restarted. That test then passed, but one restart of the cluster used three of the 32,768 generations, which nothing returns,
+and `restartOfEveryNodeKeepsTheGeneration`, `restartOfAllReplicasKeepsTheGeneration` and `eachRestoreOfWholeClusterHasHigherEpochsAndUnusedRevisions` failed. A shard with one replica would use one in each restart,
+so a crash loop would exhaust them. It was not kept.
+
 **Remains.** A surviving process reveals only a restore that lost a step, and only when it reaches the coordinator.
 
 **No shard answers.** After 3 s the coordinator used to start unchecked, since waiting would take `status` away while the only database is down. It now serves, but leaves its start unconfirmed

@@ -1,6 +1,6 @@
 # Exceptions that the manual of 0.2.0 made to the promises
 
-A model's review listed 45. This table has those that admit a loss, a wrong answer, a hang or a leak; the others (X6, X7, X16, X17, X24 to X26, X28, X31, X41
+A model's review listed 45. This table has those that admit a loss, a wrong answer, a hang or a leak; the others (X6, X7, X16, X17, X25, X26, X28, X31, X41
 and X42) are refusals, unknown outcomes, intended behaviour or upgrade steps. It compares the manual, the README and the fixes' own reports; the fixes were not run again for it.
 "Known" means that the README lists it.
 
@@ -14,19 +14,20 @@ and X42) are refusals, unknown outcomes, intended behaviour or upgrade steps. It
 | X9 | A restarted PostgreSQL server waits for the coordinator | Known |
 | X10 to X12 | Errors in large runs and under overload | Known |
 | X13 | Two builds starve each other on a hot key | Fixed |
-| X14 | A cache-only entry is lost after 3 s of silence | Fixed. After an eviction and a restart a miss is the only safe answer. **Open:** with one Redis server down, a key that another lacks is refused until a comparison has copied it |
+| X14 | A cache-only entry is lost after 3 s of silence | Fixed. [The loss of two replicas](bug-cache-loses-two-replicas.md) is known. **Open:** with one Redis server down, a key that another lacks is refused until a comparison has copied it |
 | X15 | A contract omits a silent cache replica | Fixed |
 | X18 | A changed `derive`, or a loader that reads a standby, gives an outdated entry | **Partly fixed** ([standby](bug-loader-reads-standby.md)). The library cannot see what other code does; the manual tells how to avoid it |
 | X19 | An old build's write of the value that it sees is invisible | Known; the bytes equal those of no edit |
-| X20 | A field that equals its derived value follows its source; a changed key makes a new element | The first is known. No fix for the second: it has the bytes of a removal and an insertion |
+| X20 | A field that equals its derived value follows its source; a changed key makes a new element | Both are known; [the second](bug-element-identity.md) has the bytes of a removal and an insertion |
 | X21 | Erased values stay in residuals | Partly fixed; the rest is known |
 | X22 | An unknown Protobuf field goes with a message that the converter drops | No bug: the declared fields go too, and a residual keeps them until the contract |
-| X23 | Converter identity rests on samples | No fix: the equality of two functions is undecidable. `withRevision` declares a difference |
-| X27 | A lost delivery uses an attempt; a hung handler keeps its message | The last attempt is fixed. A hung handler cannot be told from a slow one |
+| X23 | Converter identity rests on samples | [Known](bug-identity-rests-on-samples.md) |
+| X24 | A value that the old version cannot represent is refused | [Known](bug-unrepresentable-write.md) |
+| X27 | A lost delivery uses an attempt; a hung handler keeps its message | The last attempt is fixed. [The hung handler](bug-hung-handler-keeps-message.md) is known |
 | X29 | A named job can skip new rows, or run on its own result | Known; [no scan can close the gap](bug-job-skips-new-row.md) |
 | X32, X33 | Plain SQL and `08007` invalidate late | Known |
-| X34 | A step ends a slow commit; a paused process keeps its row locks | No fix that keeps P4. The commit fails with no effect, and the locks are the application's |
-| X35 | A later partition can be truncated, or read with unfilled columns | The second is fixed. No fix for the first without a superuser's event trigger; such a table is not cached |
+| X34 | A step ends a slow commit; a paused process keeps its row locks | [Partly fixed](bug-step-terminates-commit.md); a commit that waits is known. The locks are the application's |
+| X35 | A later partition can be truncated, or read with unfilled columns | The second is fixed. [The first](bug-later-partition-truncated.md) is known |
 | X36 | Unfilled columns are read after a restore | Fixed |
 | X37 | `DELETE` and `INSERT` lose hidden values; an inserted NULL or default of another version is replaced | The first is fixed within a transaction, and otherwise known. **Open:** [the second](bug-inserted-value-replaced.md) |
 | X38 | A column change fails healthy SQL | Partly fixed; the rest is known |

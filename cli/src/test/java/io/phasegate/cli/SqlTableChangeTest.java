@@ -246,6 +246,28 @@ class SqlTableChangeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only the current pause is in the log",
+      withExceptions = AssertionError.class)
+  void holdsContractForSecondStoppedServiceAfterLeaderChange() throws Exception {
+    startCluster(3);
+    try (Phasegate reports = createReportsBuilder("1").connect();
+        Phasegate job = createReportsBuilder("1").service("job").connect()) {
+      executeUntilAccepted(reports, "SELECT title FROM products WHERE id = 1");
+      executeUntilAccepted(job, "SELECT title FROM products WHERE id = 1");
+      cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
+    }
+    String firstService = waitForStatus("(reports|job)(?= uses without declaring it)");
+    String secondPause =
+        (firstService.equals("job") ? "reports" : "job") + " uses without declaring it";
+    cluster.nodes.stopNode(waitForStatus("coordinator-\\d"));
+
+    cluster.nodes.runSuccessfully("resume products");
+
+    assertThat(waitForStatus(secondPause + "|STABLE")).isEqualTo(secondPause);
+  }
+
+  @Test
   void endsPauseOfUndeclaredServiceWhenDroppingChangeIsRolledBack() throws Exception {
     startCluster(1);
     SqlTable extended = ORIGINAL.addVersion(2, columns -> columns.addColumn("tag", "text", "NULL"));
