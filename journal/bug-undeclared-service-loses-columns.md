@@ -17,6 +17,9 @@ service was forgotten with its process (`second-undeclared-service-forgotten`). 
 Only the current pause is in the log: a new leader asks again for an accepted service, and does not know a further one that has stopped
 (`SqlTableChangeTest.holdsContractForSecondStoppedServiceAfterLeaderChange`, expected to fail). Logging each service would fix that, and was not tried.
 
+**Partitions.** A tester (a model) noted that a service that names only a partition held no contract. While a change will drop a column of a table that it does not declare, a process now loads that table's partition names
+before a statement outside a transaction, once for each epoch and each new name (`BuildStatementsTest.reportsUndeclaredTableWhosePartitionStatementNames`). So it must prepare some statement during the change.
+
 **What stays.** No evidence exists of SQL that has not run, or whose process ended before its next heartbeat or before the change. PostgreSQL has no trigger for a query, so a client without the library is not seen either.
 
 **Cost.** One more pass over the tokens of each statement, and up to 10,000 names in a process. A service that names the table holds the contract even if it uses no dropped column.

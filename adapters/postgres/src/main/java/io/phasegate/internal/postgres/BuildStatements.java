@@ -48,6 +48,9 @@ final class BuildStatements {
             new SubqueryNames(sql, statement.tokens(), references), connection, versions);
       }
     }
+    if (connection.getTransactionState() == TransactionState.IDLE) {
+      undeclaredTables.loadPartitions(connection, versions.keySet());
+    }
     PositionalInserts inserts =
         new PositionalInserts(sql, statements, connection, versions, tableCopies);
     if (hiddenColumns.mayHaveDroppedColumns(state.get(), versions)) {

@@ -409,6 +409,27 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
+  void reportsUndeclaredTableWhosePartitionStatementNames() throws Exception {
+    executeSql(
+        """
+        DROP TABLE items CASCADE; CREATE TABLE items (id int, title text) PARTITION BY LIST (id);
+        CREATE TABLE rest PARTITION OF items DEFAULT PARTITION BY LIST (id)
+        """);
+    renameTitle();
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      BaseConnection driverConnection = connection.unwrap(BaseConnection.class);
+      statements.tagStatements("SELECT name FROM sellers", "", driverConnection, Map.of());
+      assertThat(statements.undeclaredTables.listTables()).isEmpty();
+
+      executeSql("CREATE TABLE leaf PARTITION OF rest DEFAULT");
+      adaptSql(connection, 2, "SELECT id FROM leaf");
+      assertThat(statements.undeclaredTables.listTables()).isEmpty();
+      statements.tagStatements("SELECT title FROM public.leaf", "", driverConnection, Map.of());
+      assertThat(statements.undeclaredTables.listTables()).containsExactly("items");
+    }
+  }
+
+  @Test
   void copiesColumnsOfBuildIntoPartition() throws Exception {
     executeSql(
         """
