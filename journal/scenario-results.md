@@ -82,6 +82,30 @@ One run each, unchanged, with seed 1.
 | `rollback`, `chained-changes` | 8 cores, with a shared disk | Passed |
 | `old-backlog` | The same | No violation or error. **Fails:** the adaptive budget converted 19.6 of 30 million messages in the 15 minutes that the scenario allows |
 
+## Runs of d4570c6e
+
+One run each, with seed 1. None had a violation or an application error.
+
+| Scenario | Machine | Result |
+|---|---|---|
+| `postgres-redis` | Nearly idle | Passed; 0 of 59,564 stale writes accepted |
+| `release-week` | Nearly idle | Passed |
+| `old-backlog` | 12 cores, with a busy disk | Passed, but only with the throttle lifted by hand after 8 minutes. The adaptive budget had converted 7 of 30 million messages |
+| `slow-machines` | Idle | **Fails:** the p99 exceeds its limit in 2 of 15 faults, both of the coordinator. It also has 2.7 million excused misses, against at most 800,000; see below |
+| `overload` | Idle | **Fails:** two of three contracts took 9.6 s, and the third passed the timeout of 10 s |
+| `cache-overload` | Idle | **Fails:** a contract passed that timeout, and the switches took 4.8 to 7.5 s |
+| `stale-sender` | Idle | **Fails:** the p99 ratio is 7.4, against 1.2 |
+
+**The misses of `slow-machines`.** Its limit dates from a checker that did not count a miss after any cache fault. The strict checker counts them all.
+A copy with a tenth of the data, traffic and memory, and no change, compared the two commits:
+
+| Counted misses, as a share of cache-only reads | 4c93bd3d | d4570c6e |
+|---|---|---|
+| No fault, so both checkers count every miss; one run | 12.3% | 12.2% |
+| One replica restarts halfway; three runs | 6.4 to 6.9% | 11.8 to 12.1% |
+
+So the checker is the probable cause. The limit was left as it is.
+
 ## Earlier runs
 
 These were on commits from aa99e2c to a50802e, at load averages of 45 to 200.
