@@ -13,7 +13,9 @@ Peers refuse a superseded process, which then stops its replicas. This covers th
 then stopped the healthy node. A process now supersedes, and joins Raft, only after a peer has called it.
 The first case then failed writes: the stopped process answered `NOT_LEADER`, so a client with the former file never had its calls forwarded. It now answers `UNAVAILABLE`.
 
-A replaced machine that boots again is never superseded, and so had the same effect (case `former-node-blocks-new-client`). A process now answers `UNAVAILABLE` too while its peers know another process of its node and none has called it.
+**Open.** A replaced machine that boots again is never superseded, so it answers `NOT_LEADER` to a client with the former file. `processThatNoPeerReachesRefusesAsUnavailable` is expected to fail.
+Answering `UNAVAILABLE` while the peers know another process of the node, and none has called this one, passed that test. But a node that restarts behind a one-way cut is in the same state,
+and 3 of the 60 seeds of `RandomFaultTest` failed on its new error. That change was reverted.
 
 **Rejected.**
 

@@ -71,18 +71,13 @@ record GroupContext(
   }
 
   /**
-   * Creates a NOT_LEADER refusal that points to {@code leaderId}. A superseded or unreached process
-   * refuses with UNAVAILABLE, so that a client with its address calls the successor through another
-   * replica.
+   * Creates a NOT_LEADER refusal that points to {@code leaderId}. A superseded process refuses with
+   * UNAVAILABLE, so that a client with its address calls the successor through another replica.
    */
   PhasegateException createNotLeaderException(@Nullable String leaderId) {
     if (host.incarnations().isLocalSuperseded()) {
       return new PhasegateException(
           ErrorCode.UNAVAILABLE, "another process has started as node=" + getNodeId());
-    }
-    if (host.incarnations().isLocalUnreached()) {
-      return new PhasegateException(
-          ErrorCode.UNAVAILABLE, "no peer has reached this process of node=" + getNodeId());
     }
     return new PhasegateException(
         Failure.newBuilder()

@@ -30,7 +30,6 @@ final class Incarnations {
   private final Map<String, Set<Long>> supersededIdsByPeerId = new ConcurrentHashMap<>();
   private volatile Incarnation local;
   private volatile boolean reachedByPeer;
-  private volatile boolean otherProcessHeard;
   private volatile boolean localSuperseded;
 
   /** A process is identified by its address and the time of its start on both clocks. */
@@ -52,22 +51,13 @@ final class Incarnations {
     return localSuperseded;
   }
 
-  /** Returns whether the peers know another process of this node, and none has called this one. */
-  boolean isLocalUnreached() {
-    return otherProcessHeard && !reachedByPeer;
-  }
-
   /**
    * Supersedes the other processes of this node among {@code heardIds}. Returns false instead while
    * no peer has called this process, which may be a duplicate or run on a replaced machine.
    */
   synchronized boolean supersedeProcesses(List<Long> heardIds) {
     if (!reachedByPeer) {
-      boolean isOnlyProcess = heardIds.stream().allMatch(id -> id == local.getId());
-      if (!isOnlyProcess) {
-        otherProcessHeard = true;
-      }
-      return isOnlyProcess;
+      return heardIds.stream().allMatch(id -> id == local.getId());
     }
     for (long id : heardIds) {
       if (id != local.getId() && !local.getSupersededIdsList().contains(id)) {
