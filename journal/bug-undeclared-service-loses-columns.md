@@ -14,8 +14,7 @@ Refusing the statement was rejected, because it would fail the service earlier t
 
 **Second attempt.** A tester (a model) found that the next heartbeat undid a `resume`, so a `WITH` query of the table's name held the contract forever (`resume-keeps-undeclared-pause`), and that a second
 service was forgotten with its process (`second-undeclared-service-forgotten`). The leader now remembers each service for each change, pauses for one after the other, and takes a `resume` for the acceptance of the named one.
-Only the current pause is in the log: a new leader asks again for an accepted service, and does not know a further one that has stopped
-(`SqlTableChangeTest.holdsContractForSecondStoppedServiceAfterLeaderChange`, expected to fail). Logging each service would fix that, and was not tried.
+The log has every service that is still to be accepted, so a new leader also knows those that have stopped (`SqlTableChangeTest.holdsContractForSecondStoppedServiceAfterLeaderChange`). It asks again for an accepted service that still runs.
 
 **Partitions.** A tester (a model) noted that a service that names only a partition held no contract. While a change will drop a column of a table that it does not declare, a process now loads that table's partition names
 before a statement outside a transaction, once for each epoch and each new name (`BuildStatementsTest.reportsUndeclaredTableWhosePartitionStatementNames`). So it must prepare some statement during the change.

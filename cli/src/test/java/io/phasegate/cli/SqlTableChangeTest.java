@@ -246,9 +246,6 @@ class SqlTableChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the current pause is in the log",
-      withExceptions = AssertionError.class)
   void holdsContractForSecondStoppedServiceAfterLeaderChange() throws Exception {
     startCluster(3);
     try (Phasegate reports = createReportsBuilder("1").connect();
@@ -261,10 +258,13 @@ class SqlTableChangeTest {
     String secondPause =
         (firstService.equals("job") ? "reports" : "job") + " uses without declaring it";
     cluster.nodes.stopNode(waitForStatus("coordinator-\\d"));
+    waitForStatus(firstService + " uses without declaring it");
 
     cluster.nodes.runSuccessfully("resume products");
 
     assertThat(waitForStatus(secondPause + "|STABLE")).isEqualTo(secondPause);
+    cluster.nodes.runSuccessfully("resume products");
+    waitForColumns("id", "price", "name");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.phasegate.internal.coordinator;
 
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.internal.coordinator.log.PendingPauses;
 import io.phasegate.internal.coordinator.state.AuditLog;
 import io.phasegate.internal.coordinator.state.Builds;
 import io.phasegate.internal.coordinator.state.Member;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the contract of a SQL table that a process uses without declaring it. The hold is a pause
@@ -38,6 +40,9 @@ final class UndeclaredTableMonitor {
 
     /** The last pause that was seen, if only an operator's resume can have ended it. */
     String observedReason = "";
+
+    /** The pending reasons that were last sent to the log, or null if that has failed. */
+    @Nullable List<String> loggedReasons = List.of();
   }
 
   private final LeaderTerm term;
@@ -47,6 +52,20 @@ final class UndeclaredTableMonitor {
 
   UndeclaredTableMonitor(LeaderTerm term) {
     this.term = term;
+    for (String table : term.getState().getChanges().listChangingFormats()) {
+      boolean hasOnlyOwnPauses =
+          term.getState().getChanges().listUnfinishedChanges(table).stream()
+              .map(Change::getPauseReason)
+              .allMatch(reason -> reason.isEmpty() || reason.startsWith(REASON_PREFIX));
+      for (Change change : listDroppingChanges(table)) {
+        if (change.getPendingPauseReasonsCount() > 0) {
+          Hold hold = getHold(change);
+          hold.pendingReasons.addAll(change.getPendingPauseReasonsList());
+          hold.loggedReasons = List.copyOf(hold.pendingReasons);
+          hold.observedReason = hasOnlyOwnPauses ? change.getPauseReason() : "";
+        }
+      }
+    }
   }
 
   void recordReport(Member member, List<String> tables) {
@@ -55,7 +74,10 @@ final class UndeclaredTableMonitor {
       boolean isNew = false;
       for (Change change : listDroppingChanges(table)) {
         Hold hold = getHold(change);
-        isNew |= !hold.acceptedReasons.contains(reason) && hold.pendingReasons.add(reason);
+        if (!hold.acceptedReasons.contains(reason) && hold.pendingReasons.add(reason)) {
+          isNew = true;
+          logPendingReasons(change, hold);
+        }
       }
       if (isNew) {
         updateTable(table);
@@ -123,6 +145,7 @@ final class UndeclaredTableMonitor {
       hold.observedReason =
           !isResolved && ownReasons.equals(reasons) ? change.getPauseReason() : "";
       hold.pendingReasons.removeAll(resolvedReasons);
+      logPendingReasons(change, hold);
       if (change.getPauseReason().isEmpty() && !hold.pendingReasons.isEmpty()) {
         nextReason = hold.pendingReasons.iterator().next();
       }
@@ -142,6 +165,26 @@ final class UndeclaredTableMonitor {
                       .setReason(nextReason)
                       .setHaltCause(HaltCause.OLD_COLUMNS_IN_USE)));
     }
+  }
+
+  /** Lets the next leader pause for a service whose processes have stopped. */
+  private void logPendingReasons(Change change, Hold hold) {
+    List<String> reasons = List.copyOf(hold.pendingReasons);
+    if (reasons.equals(hold.loggedReasons)) {
+      return;
+    }
+    hold.loggedReasons = reasons;
+    term.appendCommand(
+            LogCommand.newBuilder()
+                .setPendingPauses(
+                    PendingPauses.newBuilder().setChangeId(change.getId()).addAllReasons(reasons)))
+        .whenCompleteAsync(
+            (result, error) -> {
+              if (error != null) {
+                hold.loggedReasons = null;
+              }
+            },
+            term);
   }
 
   private Hold getHold(Change change) {

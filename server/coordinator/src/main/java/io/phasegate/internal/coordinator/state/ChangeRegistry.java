@@ -101,6 +101,14 @@ public final class ChangeRegistry {
     return change;
   }
 
+  void setPendingPauses(long id, List<String> reasons) {
+    Change change = changes.get(id);
+    if (change != null && !ChangePhases.isFinished(change)) {
+      putChange(
+          change.toBuilder().clearPendingPauseReasons().addAllPendingPauseReasons(reasons).build());
+    }
+  }
+
   void setPhase(long id, Phase phase, long timeMillis) {
     Change change = putChange(addTransition(getChange(id).toBuilder(), phase, timeMillis));
     auditLog.appendEntry(

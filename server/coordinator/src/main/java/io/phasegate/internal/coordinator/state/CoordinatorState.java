@@ -221,6 +221,10 @@ public final class CoordinatorState {
       case COLUMNS_READY -> getSqlTables().recordReadyColumns(command.getColumnsReady());
       case ALTERED_TABLE_FORMAT ->
           KeyRenewal.suspendPrefixes(steps, auditLog, command.getAlteredTableFormat(), timeMillis);
+      case PENDING_PAUSES ->
+          changes.setPendingPauses(
+              command.getPendingPauses().getChangeId(),
+              command.getPendingPauses().getReasonsList());
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
       case NEW_GENERATION -> {
         recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
