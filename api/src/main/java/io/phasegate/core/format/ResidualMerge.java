@@ -49,6 +49,12 @@ final class ResidualMerge {
 
   private static final int MIN_RETRIAL_COUNT = 128;
 
+  /**
+   * The same for further trials. A retried field that is restored shows that the filter is wrong
+   * about this record, so the trials since the last such field are granted again.
+   */
+  private static final int EXTENSION_BUDGET = 1 << 21;
+
   private static final int MAX_PASS_COUNT = 3;
 
   /** The same for the searches of {@link MaskedFields}, which convert the record many times. */
@@ -80,6 +86,8 @@ final class ResidualMerge {
   private final Map<Set<String>, Boolean> unmaskedByPatterns = new HashMap<>();
   private int remainingSearchCount = MIN_SEARCH_COUNT;
   private int remainingTrialCount = Integer.MAX_VALUE;
+  private int initialTrialCount;
+  private int remainingExtensionCount;
 
   /** The size of {@link #restored} at the first of {@link #conflicts}. */
   private int restoredCountAtConflict;
@@ -177,12 +185,15 @@ final class ResidualMerge {
     if (!doubtful.isEmpty()) {
       List<ResidualField> retried = remaining.stream().filter(doubtful::contains).toList();
       restoreCompatibleElements(retried);
-      remainingTrialCount = Math.max(MIN_RETRIAL_COUNT, RETRIAL_BUDGET / fields.size());
+      initialTrialCount = Math.max(MIN_RETRIAL_COUNT, RETRIAL_BUDGET / fields.size());
+      remainingTrialCount = initialTrialCount;
+      remainingExtensionCount = EXTENSION_BUDGET / fields.size();
       // The result for a field that the filter has passed says nothing about these.
       unmaskedByPatterns.clear();
       remainingSearchCount = Math.max(MIN_SEARCH_COUNT, SEARCH_BUDGET / fields.size());
       restoreSeparately(listUnrestored(retried).stream().filter(unedited::contains).toList());
       remainingTrialCount = Integer.MAX_VALUE;
+      remainingExtensionCount = 0;
       List<ResidualField> edited =
           listUnrestored(retried).stream().filter(field -> !unedited.contains(field)).toList();
       if (!edited.isEmpty()) {
@@ -521,6 +532,7 @@ final class ResidualMerge {
         restored = patch;
         merged = candidate;
         mergedSourceForm = sourceForm;
+        extendTrials();
         return null;
       }
     } catch (FieldPatch.UnreadableFieldException | CheckedFunction.ImpurityException e) {
@@ -529,6 +541,14 @@ final class ResidualMerge {
       // A constructor or converter rejects these fields beside the edited ones, so the edit wins.
     }
     return new Conflict(new ArrayList<>(fields), changedPaths);
+  }
+
+  private void extendTrials() {
+    if (remainingExtensionCount > 0) {
+      int count = Math.min(remainingExtensionCount, initialTrialCount - remainingTrialCount);
+      remainingExtensionCount -= count;
+      remainingTrialCount += count;
+    }
   }
 
   private Map<List<String>, ResidualField> extendPatch(List<ResidualField> fields) {

@@ -1,5 +1,8 @@
 package io.phasegate.core.format;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.function.IntPredicate;
+import java.util.Set;
 import static io.phasegate.core.format.Upgrade.mapElements;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -202,6 +205,55 @@ class LongListTest {
 
     assertThat(upgrade.readAfterEdit(new Grid(9, 1, 2, 3, 4, 8, 5, 6, 7, 8), new OldGrid(5)))
         .isEqualTo(new Grid(5, 1, 2, 3, 4, 0, 5, 6, 7, 8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 600})
+  void keepsReferencesBesideManyThatAnEditMadeInvalid(int size) {
+    checkReferencesAfterEdit(size, id -> id % 10 == 0);
+  }
+
+  @Test
+  void readsLongListWhoseReferencesAreAllInvalid() {
+    checkReferencesAfterEdit(600, id -> true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the search ends after a bounded number of trials that restore nothing",
+      withExceptions = AssertionError.class)
+  void keepsReferencesAfterHundredsThatAnEditMadeInvalid() {
+    checkReferencesAfterEdit(600, id -> id < 300);
+  }
+
+  /** Each stop names a successor, and old code removes the one that {@code isDetour} stops name. */
+  private static void checkReferencesAfterEdit(int size, IntPredicate isDetour) {
+    record Stop(int id, Integer next) {}
+    record OldRoute(List<Integer> ids) {}
+    record Route(List<Stop> stops) {
+      Route {
+        Set<Integer> ids = Set.copyOf(mapElements(stops, Stop::id));
+        if (stops.stream().anyMatch(stop -> stop.next() != null && !ids.contains(stop.next()))) {
+          throw new IllegalArgumentException("invalid route");
+        }
+      }
+    }
+    Upgrade<OldRoute, Route> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldRoute.class),
+            JsonCodec.of(Route.class).withListKey("stops", "id"),
+            old -> new Route(mapElements(old.ids(), id -> new Stop(id, null))),
+            route -> new OldRoute(mapElements(route.stops(), Stop::id)));
+
+    Route read =
+        upgrade.readAfterEdit(
+            new Route(
+                createList(
+                    size + 1, id -> new Stop(id, isDetour.test(id) ? size : (id + 1) % size))),
+            new OldRoute(createList(size, id -> id)));
+
+    assertThat(read.stops())
+        .isEqualTo(createList(size, id -> new Stop(id, isDetour.test(id) ? null : (id + 1) % size)));
   }
 
   private static Price convertUp(OldPrice old) {
