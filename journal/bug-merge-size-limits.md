@@ -15,7 +15,11 @@ Found by an independent tester (a model) with random histories on 17 lines. The 
 **Failed attempts.** Restoring every such difference in a record that has one undid the end of a sale in another line, in 1 of 3,800 elements. A digest of the whole payload
 held only until the next edit of any field. Taking the segment before the field for the element's key made a put of 3,000 nested prices time out (`overriding-put-of-nested-prices-times-out`).
 
-**Limits.** Above 64 fields that all change the old record, only some are probed for a masked edit, and above 128 the later ones share a result. In a list of more than 64 elements, conflicts
+**References between elements.** A constructor that checks them rejects each of the filter's copies, so 60 invalid references among 600 used all trials, and most valid ones were lost. Each restored field now renews
+the trials, up to 2,097,152 / n in total, which can take seconds. Hundreds of invalid ones in a row still end the search; that test is expected to fail.
+Throwing when the trials end was tried: it made a list unreadable whose references were all invalid, and which merges correctly (`readsLongListWhoseReferencesAreAllInvalid`). The write that causes the state is the old build's, which cannot run the merge.
+
+**Limits.** Above 64 fields that all change the old record, only some are probed for a masked edit of a text or number, and above 128 the later ones share a result. In a list of more than 64 elements, conflicts
 that no path attributes to one element get 65,536 / n trials, and at least 128. A larger object is not searched for two invalid fields among fields that are valid only together.
 
 **Cost.** A put that overrides a field in 1,000 lines makes three more trials, of about 0.5 s each. A contradicted part adds 4 bytes.

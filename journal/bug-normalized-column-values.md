@@ -18,7 +18,7 @@ reaches the database's fence later than the build's first put, so `RowWrite.writ
 
 Release 0.2.0 stored no notation. For its rows, the merge takes no other scale or time notation for an edit (`StoredNotations`). That rule applies to every store.
 
-**Limits.** A row of 0.2.0 has no trace of its key order, or of whether 5.00 was derived as 5 or written, so no fix can restore either. Before the expand, an older build's write to a row without
+**Limits.** A row of 0.2.0 has no trace of its key order, or of whether 5.00 was derived as 5 or written, so no fix can restore either: a put of 5.00 and the conversion to 5 leave the same row, and after an edit of the source the first must stay and the second follow. Before the expand, an older build's write to a row without
 residuals gets the column's scale again.
 
 **Cost.** During a change, `numeric(8,2)` returns 1.5 as 1.5. While a newer version is registered, each write to `jsonb` or mapped columns parses

@@ -14,6 +14,12 @@ lost its cents (`moved-number-loses-cents`). That rule named a value of a field 
 list for a null source lost the hidden fields of one that old code moved and edited (`moved-object-loses-fields`, `moved-map-entry-loses-fields`). That rule was removed.
 A renamed object or list now gets the same trial as a number, which is valid for one payload only.
 
+Two extensions of the trials were run and dropped. Letting the trial with 0 stand for any other value of that number, with the rest of the payload unchanged, removed the digits, and lost a field in three tests:
+a sentinel value, a total of two fields, and a count that the edited field only bounds. Trials for each element of a list took 6.5 ms in place of 0.7 ms for a put of 30 lines, with 46% more bytes, and still missed `removesRefinementWithinOneElement`, which has several edits.
+
+**Why no rule can be complete.** Old code decides from the residual and the payloads alone, and the residual comes from finitely many calls of the converters. For a payload that no call has seen, there are converters with the same results in those calls
+whose merge uses the field. Removing it loses their data, and P2 takes precedence over erasure.
+
 **Still open**, with tests that are expected to fail in `ErasureTest`: the digits of a number that gets another value than 0, which the sentinel test shows
 to be indistinguishable for a build without the converter; any refinement within a list, or after several edits, as for a renamed object; and parts of an opaque value, which old code cannot decode.
 

@@ -26,6 +26,10 @@ the bytes that `jsonb` or mapped columns return (`derivation-mark-ignored-in-jso
 A list with a merge function and no key had no paths for its defaults (`merge-function-loses-written-default`). They are now named by a hash of the element's other values, so an element that old code edits gets the corrected default.
 An index gave the default to an element that old code had inserted (`written-default-moves-to-inserted-element`).
 
+An object or map that a put wrote only partly like its default had just the differing parts in the residual, so a corrected default changed the rest (`corrected-converter-changes-nested-default`,
+`corrected-converter-adds-entries`). Its default is now listed too, and a build with another default applies those parts to the listed one.
+The edited element without a key has no fix: the record has only a hash of its former values, and the merge function needs the values. Storing them would copy each shared element into the residual, beyond the reach of erasure.
+
 **No fix is possible** for a written value that equals a computed one, whose test in `CorrectedConverterTest` is expected to fail. A currency that `up` looks up from the country, and a
 search key that it computes from the name, give the same calls and results. After an edit of the source, the first should stay and the second must follow. Only the application knows which it is.
 

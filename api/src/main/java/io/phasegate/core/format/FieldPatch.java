@@ -20,6 +20,13 @@ final class FieldPatch {
     return Objects.requireNonNull(patchValue(shape, value, fields, 0));
   }
 
+  /** Like {@link #applyFields}, for the part to which {@code depth} segments of each path lead. */
+  static Object applyParts(
+      Shape shape, @Nullable Object part, List<ResidualField> fields, int depth)
+      throws IOException {
+    return Objects.requireNonNull(patchValue(shape, part, fields, depth));
+  }
+
   /**
    * All of {@code fields} share the first {@code depth} path segments, which lead to {@code value}.
    */

@@ -78,6 +78,11 @@ final class ResidualMerge {
   /** The fields in which {@link #merged} differs from {@link #converted}, by path. */
   private Map<List<String>, ResidualField> restored = Map.of();
 
+  private List<ResidualField> residualFields = List.of();
+
+  /** The paths at which all of {@link #residualFields} together contradict the stored record. */
+  private @Nullable Predicate<List<String>> isContradictedByResidual;
+
   private Set<String> uneditedPatterns = Set.of();
 
   private Origin origin =
@@ -137,6 +142,7 @@ final class ResidualMerge {
     ResidualMerge merge =
         new ResidualMerge(conversion, conversion.convertBackward(converted), converted);
     merge.origin = origin;
+    merge.residualFields = fields;
     return merge.restoreSeparately(fields);
   }
 
@@ -156,6 +162,7 @@ final class ResidualMerge {
       merge.uneditedPatterns = enums.listUneditedPatterns(residual);
       fields = enums.removeOverriddenFields(residual);
     }
+    merge.residualFields = fields;
     if (!fields.isEmpty() && merge.tryRestore(fields, Evidence.UNEDITED_SOURCE) != null) {
       merge.restoreAfterConflict(fields);
     }
@@ -601,6 +608,9 @@ final class ResidualMerge {
                     origin.contradictionHashes().contains(MaskedFields.hashPart(source, path)))) {
       return true;
     }
+    if (dependsOnOmittedFields(changedPaths)) {
+      return false;
+    }
     // The checksums cannot show an edit between values that the converter maps to one.
     return changedPaths.stream()
             .filter(isStored)
@@ -615,6 +625,26 @@ final class ResidualMerge {
                     FieldDiff.findDifferences(targetShape, candidate, merged),
                     List.copyOf(patch)),
                 changedPaths));
+  }
+
+  /**
+   * Returns whether {@code changedPaths} differ from the stored record only because the rest of the
+   * residual is missing, as for one of two numbers that the converter has swapped.
+   */
+  private boolean dependsOnOmittedFields(Set<List<String>> changedPaths) {
+    if (origin.converterChecksum() != conversion.backwardChecksum()) {
+      return false;
+    }
+    if (isContradictedByResidual == null) {
+      isContradictedByResidual =
+          Trial.runOrElse(
+              () ->
+                  findPathsUnlikeStored(
+                      conversion.computeSourceForm(
+                          FieldPatch.applyFields(targetShape, converted, residualFields))),
+              path -> true);
+    }
+    return changedPaths.stream().noneMatch(isContradictedByResidual);
   }
 
   /** In a long list, the later elements share the result of an earlier one. */
@@ -671,7 +701,8 @@ final class ResidualMerge {
     if (!paths.isEmpty()) {
       // A change towards the stored value is harmless, and so is a field generated on every call.
       Predicate<List<String>> isUnlikeStored = findPathsUnlikeStored(sourceForm);
-      if (paths.stream().anyMatch(isUnlikeStored) || !omitsStoredInput(sourceForm)) {
+      if (paths.stream().anyMatch(isUnlikeStored)
+          || !(omitsStoredInput(sourceForm) || mixesElements(sourceForm, paths, isUnlikeStored))) {
         paths.removeIf(isUnlikeStored.negate());
       }
       paths.removeAll(
@@ -695,6 +726,36 @@ final class ResidualMerge {
     Set<List<String>> earlierPaths =
         findDifferingPaths(targetShape, expected, conversion.convertForward(mergedSourceForm));
     return !paths.stream().allMatch(path -> isCovered(path, earlierPaths));
+  }
+
+  /**
+   * Returns whether a list without a key has each index like the stored record or like the present
+   * source form, and yet has other elements than both. A converter that sorts gives the two
+   * different orders.
+   */
+  private boolean mixesElements(
+      Object sourceForm, Set<List<String>> changedPaths, Predicate<List<String>> isUnlikeStored)
+      throws IOException {
+    Set<List<String>> listPaths = new HashSet<>();
+    for (List<String> path : changedPaths) {
+      int index = path.indexOf(CollectionShape.ListShape.INDEX_KEY_SEGMENT);
+      if (index >= 0 && isUnlikeStored.test(path.subList(0, index))) {
+        listPaths.add(path.subList(0, index));
+      }
+    }
+    if (listPaths.isEmpty()) {
+      return false;
+    }
+    Object roundTripped = conversion.computeSourceForm(conversion.convertForward(sourceForm));
+    for (Object reference : List.of(sourceValue, mergedSourceForm)) {
+      Set<List<String>> paths =
+          findDifferingPaths(
+              sourceShape,
+              roundTripped,
+              conversion.computeSourceForm(conversion.convertForward(reference)));
+      listPaths.removeIf(path -> !isCovered(path, paths));
+    }
+    return !listPaths.isEmpty();
   }
 
   private Set<List<String>> findDifferingSourcePaths(Object first, Object second)

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,12 +84,14 @@ final class UnknownFields {
                               (Message) sources.get(index), (Message) targets.get(index)))
                   .count()
               <= 1;
+      Set<Integer> movedIndexes = listMovedIndexes(sources, targets);
       for (int index = 0; index < sources.size(); index++) {
         Message sourceChild = (Message) sources.get(index);
         Message targetChild = (Message) targets.get(index);
         if (!targetField.isRepeated()) {
           builder.setField(targetField, copyFields(sourceChild, targetChild));
-        } else if (keepsOrder || isSameElement(sourceChild, targetChild)) {
+        } else if (!movedIndexes.contains(index)
+            && (keepsOrder || isSameElement(sourceChild, targetChild))) {
           builder.setRepeatedField(targetField, index, copyFields(sourceChild, targetChild));
         }
       }
@@ -112,6 +115,48 @@ final class UnknownFields {
       }
     }
     return true;
+  }
+
+  /** Returns the indexes that have another element, if the converter has only reordered them. */
+  private static Set<Integer> listMovedIndexes(List<?> sources, List<?> targets) {
+    if (sources.size() < 2) {
+      return Set.of();
+    }
+    List<?> before = listCommonValues(sources, ((Message) targets.get(0)).getDescriptorForType());
+    List<?> after = listCommonValues(targets, ((Message) sources.get(0)).getDescriptorForType());
+    return countValues(before).equals(countValues(after))
+        ? IntStream.range(0, before.size())
+            .filter(index -> !before.get(index).equals(after.get(index)))
+            .boxed()
+            .collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  private static Map<Object, Long> countValues(List<?> values) {
+    return values.stream().collect(Collectors.groupingBy(value -> value, Collectors.counting()));
+  }
+
+  /** Returns, for each message, the fields that {@code otherType} has too, at every depth. */
+  private static List<?> listCommonValues(List<?> messages, Descriptor otherType) {
+    return messages.stream().map(message -> getCommonValues((Message) message, otherType)).toList();
+  }
+
+  private static Map<String, Object> getCommonValues(Message message, Descriptor otherType) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      FieldDescriptor other = otherType.findFieldByName(field.getName());
+      if (other != null && other.getJavaType() == field.getJavaType()) {
+        values.put(
+            field.getName(),
+            switch (field.getJavaType()) {
+              case MESSAGE ->
+                  listCommonValues(listChildren(message, field), other.getMessageType());
+              case ENUM -> message.getField(field).toString();
+              default -> message.getField(field);
+            });
+      }
+    }
+    return values;
   }
 
   static Message removeAllFields(Message message) {

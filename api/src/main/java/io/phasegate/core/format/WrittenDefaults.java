@@ -6,6 +6,7 @@ import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.internal.protocol.WrittenDefault;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,8 @@ final class WrittenDefaults {
   private WrittenDefaults() {}
 
   /**
-   * Returns the hidden fields of {@code value} that are not among the fields of its residual.
+   * Returns the hidden fields of {@code value} that its residual lacks, or of which it has only the
+   * parts that differ from the default.
    *
    * @param previous for an update, the residual of the record that it has read. A default of that
    *     record is still derived. Null for a write that states every field.
@@ -39,6 +41,7 @@ final class WrittenDefaults {
     ValueNode root = new ValueNode(down.source().shape(), value);
     Set<List<String>> lostPaths = listPathsAndAncestors(residual);
     Set<List<String>> earlierPaths = previous == null ? Set.of() : listPathsAndAncestors(previous);
+    Map<List<String>, List<ResidualField>> partsByPath = groupPartsByAncestor(residual);
     List<WrittenDefault> defaults = new ArrayList<>();
     for (Map.Entry<String, Optional<ByteString>> entry : down.samples().getDefaults().entrySet()) {
       String pattern = entry.getKey();
@@ -52,11 +55,13 @@ final class WrittenDefaults {
           ValuePatterns.listPaths(root, pattern, down.backward().merge != null).stream()
               .filter(
                   path ->
-                      !lostPaths.contains(path) && hasValue(root.findNode(path), entry.getValue()))
+                      lostPaths.contains(path)
+                          ? isEditOfDefault(root, path, entry.getValue(), partsByPath.get(path))
+                          : hasValue(root.findNode(path), entry.getValue()))
               .filter(
                   path ->
                       previous == null
-                          || earlierPaths.contains(path)
+                          || (earlierPaths.contains(path) && !lostPaths.contains(path))
                           || earlierHashes.contains(hashPath(down.samples(), root, path)))
               .map(path -> hashPath(down.samples(), root, path))
               .toList();
@@ -89,6 +94,7 @@ final class WrittenDefaults {
   static ResidualData addFields(
       Conversion up, Object payload, Object converted, ResidualData residual) throws IOException {
     ResidualData.Builder result = null;
+    Set<List<String>> replacedPaths = new HashSet<>();
     for (WrittenDefault written : residual.getWrittenDefaultsList()) {
       Optional<ByteString> value =
           written.hasValue() ? Optional.of(written.getValue()) : Optional.empty();
@@ -97,7 +103,7 @@ final class WrittenDefaults {
         continue;
       }
       ValueNode root = new ValueNode(up.target().shape(), converted);
-      Set<List<String>> ancestors = listPathsAndAncestors(residual);
+      Map<List<String>, List<ResidualField>> partsByPath = groupPartsByAncestor(residual);
       Set<List<String>> subtrees = new HashSet<>();
       residual.getFieldsList().forEach(field -> subtrees.add(field.getPathList()));
       Set<Integer> pathHashes = new HashSet<>(written.getPathHashesList());
@@ -109,17 +115,86 @@ final class WrittenDefaults {
         // After an edit, a value that is not the converter's default may follow from that edit.
         if (pathHashes.contains(hashPath(up.reverseSamples(), root, path))
             && (!isEdited || hasValue(root.findNode(path), currentDefault))
-            && !ancestors.contains(path)
             && !ResidualMerge.isCovered(path, subtrees)) {
+          List<ResidualField> parts = partsByPath.get(path);
+          Optional<ByteString> whole = value;
+          if (parts != null) {
+            whole =
+                Trial.runOrElse(
+                    () -> Optional.of(encodeWhole(root, path, value, parts)), Optional.empty());
+            if (whole.isEmpty() || hasValue(root.findNode(path), value)) {
+              continue;
+            }
+            parts.forEach(part -> replacedPaths.add(part.getPathList()));
+          }
           result = result == null ? residual.toBuilder() : result;
           ResidualField.Builder field = result.addFieldsBuilder().addAllPath(path);
-          value.ifPresent(field::setValue);
+          whole.ifPresent(field::setValue);
           // A checksum that never matches keeps the field from changing the source form.
           field.setRoundTripChecksum(FieldDiff.computeChecksum(root.findNode(path)) + 1);
         }
       }
     }
-    return result == null ? residual : result.build();
+    if (result == null) {
+      return residual;
+    }
+    List<ResidualField> fields =
+        result.getFieldsList().stream()
+            .filter(field -> !replacedPaths.contains(field.getPathList()))
+            .toList();
+    return result.clearFields().addAllFields(fields).build();
+  }
+
+  private static Map<List<String>, List<ResidualField>> groupPartsByAncestor(
+      ResidualData residual) {
+    Map<List<String>, List<ResidualField>> partsByPath = new HashMap<>();
+    for (ResidualField field : residual.getFieldsList()) {
+      for (int length = 1; length < field.getPathCount(); length++) {
+        partsByPath
+            .computeIfAbsent(field.getPathList().subList(0, length), unused -> new ArrayList<>())
+            .add(field);
+      }
+    }
+    return partsByPath;
+  }
+
+  /** Returns whether {@code parts} turn the default into the object or collection at a path. */
+  private static boolean isEditOfDefault(
+      ValueNode root,
+      List<String> path,
+      Optional<ByteString> defaultValue,
+      @Nullable List<ResidualField> parts) {
+    ValueNode node = root.findNode(path);
+    return parts != null
+        && node != null
+        && Trial.runOrElse(
+            () ->
+                FieldDiff.findDifferences(
+                        node.getShape(),
+                        node.getValue(),
+                        applyParts(node.getShape(), path, defaultValue, parts))
+                    .isEmpty(),
+            false);
+  }
+
+  private static Object applyParts(
+      Shape shape, List<String> path, Optional<ByteString> defaultValue, List<ResidualField> parts)
+      throws IOException {
+    Object base = defaultValue.isPresent() ? shape.codec().decode(defaultValue.get()) : null;
+    return FieldPatch.applyParts(shape, base, parts, path.size());
+  }
+
+  private static ByteString encodeWhole(
+      ValueNode root,
+      List<String> path,
+      Optional<ByteString> defaultValue,
+      List<ResidualField> parts)
+      throws IOException {
+    ValueNode parent = Objects.requireNonNull(root.findNode(path.subList(0, path.size() - 1)));
+    StructShape.Field field =
+        ((StructShape) parent.getShape()).findField(path.get(path.size() - 1));
+    Shape shape = Objects.requireNonNull(field).shape();
+    return shape.codec().encode(applyParts(shape, path, defaultValue, parts));
   }
 
   /** Old code can move an element without a key, so its other values stand for its index. */

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -223,6 +225,56 @@ class CorrectedConverterTest {
     assertThat(
             new Upgrade<>(OLD, CORRECTED).readAfterEdit(new Shop("NO", "NOK"), new OldShop("SE")))
         .isEqualTo(new Shop("SE", "NOK"));
+  }
+
+  record Settings(String theme, String currency) {}
+
+  record Profile(String country, Settings settings, Map<String, Boolean> consents) {}
+
+  @Test
+  void keepsWrittenObjectAndMapThatDifferFromTheDefaultOnlyInPart() {
+    Format<Profile> faulty = createProfileBuild(new Settings("light", "USD"), Map.of("post", true));
+    Profile written =
+        new Profile("NO", new Settings("dark", "USD"), Map.of("post", true, "sms", true));
+    Envelope stored = faulty.encode(written, States.ONLY_V1, null);
+
+    for (Envelope record :
+        List.of(
+            stored,
+            faulty.encode(written, States.ONLY_V1, stored),
+            faulty.convert(faulty.convert(stored, States.SWITCHED), States.EXPANDED),
+            faulty.convert(faulty.encode(written, States.SWITCHED, null), States.EXPANDED))) {
+      for (Settings settings : Arrays.asList(new Settings("light", "EUR"), null)) {
+        Format<Profile> corrected = createProfileBuild(settings, Map.of("email", true));
+
+        assertThat(corrected.decode(record)).isEqualTo(written);
+        assertThat(corrected.decode(OLD.encode(new OldShop("SE"), States.ONLY_V1, record)))
+            .isEqualTo(new Profile("SE", written.settings(), written.consents()));
+      }
+    }
+  }
+
+  @Test
+  void correctsThePartOfAnObjectThatUpdatesLeftUnchanged() {
+    Format<Profile> faulty = createProfileBuild(new Settings("light", "USD"), Map.of());
+    Envelope stored = OLD_RECORD;
+    for (String theme : List.of("dark", "blue")) {
+      stored =
+          faulty.encode(
+              new Profile("NO", new Settings(theme, "USD"), Map.of()), States.ONLY_V1, stored);
+    }
+
+    assertThat(createProfileBuild(new Settings("light", "EUR"), Map.of()).decode(stored).settings())
+        .isEqualTo(new Settings("blue", "EUR"));
+  }
+
+  private static Format<Profile> createProfileBuild(
+      Settings settings, Map<String, Boolean> consents) {
+    return OLD.addVersion(
+        2,
+        JsonCodec.of(Profile.class),
+        old -> new Profile(old.country(), settings, consents),
+        profile -> new OldShop(profile.country()));
   }
 
   private static Format<Shop> createBuild(int revision, UnaryOperator<String> getCurrency) {

@@ -1,19 +1,19 @@
 package io.phasegate.core.format;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.function.IntPredicate;
-import java.util.Set;
 import static io.phasegate.core.format.Upgrade.mapElements;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.protocol.Envelope;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The merge gives an element of a long list the result that it has in a short one. */
 class LongListTest {
@@ -253,7 +253,8 @@ class LongListTest {
             new OldRoute(createList(size, id -> id)));
 
     assertThat(read.stops())
-        .isEqualTo(createList(size, id -> new Stop(id, isDetour.test(id) ? null : (id + 1) % size)));
+        .isEqualTo(
+            createList(size, id -> new Stop(id, isDetour.test(id) ? null : (id + 1) % size)));
   }
 
   private static Price convertUp(OldPrice old) {
