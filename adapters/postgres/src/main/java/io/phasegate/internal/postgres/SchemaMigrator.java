@@ -71,9 +71,13 @@ record SchemaMigrator(List<String> scripts) {
       pipeline.addCondition(
           "the schema version changed",
           Sql.of("(SELECT version = $1 FROM phasegate.schema_version)", version));
+      pipeline.addStatement(SchemaPrivileges.RECORD_EXISTING_OBJECTS);
     }
     for (String script : scripts.subList(version, scripts.size())) {
       pipeline.addStatement(new Sql(script, List.of()));
+    }
+    if (version > 0) {
+      pipeline.addStatement(SchemaPrivileges.GRANT_ON_NEW_OBJECTS);
     }
     pipeline.addStatement(
         Sql.of("UPDATE phasegate.schema_version SET version = $1", scripts.size()));

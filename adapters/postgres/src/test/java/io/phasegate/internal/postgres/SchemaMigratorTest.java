@@ -124,6 +124,52 @@ class SchemaMigratorTest extends TableFixture {
         .containsExactly("a[0,3)", "a[5,8)", "b[0,2)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, first", "10, second"})
+  void extendsPrivilegesOfEarlierReleaseToNewObjects(int scriptCount, String role)
+      throws SQLException {
+    executeSql("ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC");
+    try {
+      migrateSchema(
+          SchemaMigrator.CURRENT.scripts().subList(0, scriptCount).toArray(String[]::new));
+      executeSql(
+          """
+          CREATE ROLE "%1$s writer"; CREATE ROLE %1$s_reader; CREATE ROLE %1$s_other;
+          GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA phasegate TO "%1$s writer";
+          GRANT ALL ON ALL SEQUENCES IN SCHEMA phasegate TO "%1$s writer";
+          GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA phasegate TO "%1$s writer";
+          GRANT SELECT ON ALL TABLES IN SCHEMA phasegate TO %1$s_reader;
+          REVOKE SELECT ON phasegate.messages FROM %1$s_reader
+          """
+              .formatted(role));
+
+      migrateSchema(SchemaMigrator.CURRENT.scripts().toArray(String[]::new));
+    } finally {
+      executeSql("ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO PUBLIC");
+    }
+
+    assertThat(listPrivileges(role + " writer", false)).isEmpty();
+    assertThat(listPrivileges(role + "_other", true)).isEmpty();
+    assertThat(listPrivileges(role + "_reader", true))
+        .allMatch(privilege -> privilege.startsWith("SELECT "))
+        .contains("SELECT key_reservations")
+        .doesNotContain("SELECT messages");
+  }
+
+  private static List<String> listPrivileges(String role, boolean isGranted) throws SQLException {
+    return executeSql(
+        """
+        SELECT privilege || ' ' || relname FROM pg_class, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) privilege
+          WHERE relnamespace = 'phasegate'::regnamespace AND relkind = 'r'
+            AND has_table_privilege('%1$s', oid, privilege) = %2$s
+        UNION ALL SELECT 'USAGE ' || seqrelid::regclass FROM pg_sequence
+          WHERE has_sequence_privilege('%1$s', seqrelid, 'USAGE') = %2$s
+        UNION ALL SELECT 'EXECUTE ' || proname FROM pg_proc
+          WHERE pronamespace = 'phasegate'::regnamespace AND has_function_privilege('%1$s', oid, 'EXECUTE') = %2$s
+        """
+            .formatted(role, isGranted));
+  }
+
   @Test
   void changesNothingIfOneScriptFails() throws SQLException {
     migrateSchema(INITIAL_SCRIPT);
