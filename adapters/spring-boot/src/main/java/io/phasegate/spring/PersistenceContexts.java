@@ -35,8 +35,15 @@ final class PersistenceContexts {
         : Stream.empty();
   }
 
-  static boolean hasTransactionInProgress() {
-    return HAS_HIBERNATE && streamSessions().anyMatch(SessionImplementor::isTransactionInProgress);
+  static boolean hasTransactionInProgress(Connection connection) {
+    return HAS_HIBERNATE
+        && streamSessions()
+            .filter(SessionImplementor::isTransactionInProgress)
+            .map(session -> session.getJdbcCoordinator().getLogicalConnection())
+            .anyMatch(
+                logical ->
+                    logical.isPhysicallyConnected()
+                        && logical.getPhysicalConnection().equals(connection));
   }
 
   /**

@@ -71,7 +71,7 @@ final class SpringTransactions implements TransactionExecutionListener {
     // A transaction manager that is not a bean has no listener.
     return completion == null
         && JoinedTransactions.hasEndedTransaction(holder.getConnection())
-        && !PersistenceContexts.hasTransactionInProgress();
+        && !PersistenceContexts.hasTransactionInProgress(holder.getConnection());
   }
 
   /** No manager commits a connection that was bound during a transaction of another database. */
@@ -81,11 +81,37 @@ final class SpringTransactions implements TransactionExecutionListener {
             .anyMatch(Completion.class::isInstance);
   }
 
+  /**
+   * A connection that is still bound belongs to an outer transaction of another manager, whose
+   * state cannot change before {@code transaction} ends.
+   */
+  @Override
+  public void beforeBegin(TransactionExecution transaction) {
+    if (!transaction.isNewTransaction()) {
+      return;
+    }
+    for (ConnectionHolder holder : streamHolders().toList()) {
+      if (!COMPLETIONS_BY_HOLDER.get().containsKey(holder)) {
+        Completion outer = new Completion(transaction);
+        outer.completed = isCompleted(holder);
+        outer.isAdoptable = !holder.isSynchronizedWithTransaction();
+        COMPLETIONS_BY_HOLDER.get().put(holder, outer);
+      }
+    }
+  }
+
   @Override
   public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
-    if (failure == null
-        && transaction.isNewTransaction()
+    if (failure != null) {
+      afterRollback(transaction, failure);
+    } else if (transaction.isNewTransaction()
         && TransactionSynchronizationManager.isSynchronizationActive()) {
+      COMPLETIONS_BY_HOLDER
+          .get()
+          .entrySet()
+          .removeIf(
+              entry ->
+                  entry.getValue().isAdoptable && entry.getKey().isSynchronizedWithTransaction());
       Completion completion = new Completion(transaction);
       streamHolders()
           .forEach(holder -> COMPLETIONS_BY_HOLDER.get().putIfAbsent(holder, completion));
@@ -112,6 +138,9 @@ final class SpringTransactions implements TransactionExecutionListener {
     final WeakReference<TransactionExecution> transaction;
 
     boolean completed;
+
+    /** A manager uses a connection that the application has bound itself, and then marks it. */
+    boolean isAdoptable;
 
     Completion(TransactionExecution transaction) {
       this.transaction = new WeakReference<>(transaction);

@@ -36,6 +36,8 @@ import jakarta.persistence.PreUpdate;
 import jakarta.persistence.Transient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,8 +79,14 @@ import org.springframework.context.annotation.Import;
 import org.springframework.core.Ordered;
 import org.springframework.dao.DataIntegrityViolationException;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.ConnectionHolder;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.orm.jpa.JpaTransactionManager;
+import org.springframework.orm.jpa.LocalContainerEntityManagerFactoryBean;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.orm.jpa.vendor.HibernateJpaVendorAdapter;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.annotation.Isolation;
@@ -336,6 +344,96 @@ class StarterTest {
 
     assertThat(rows.get("before " + commits).getOrThrow().isPresent()).isEqualTo(commits);
     assertThat(rows.get("after " + commits).getOrThrow()).contains(new Title("stored"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void leavesOuterTransactionOpenAfterCommitOfOtherDatabase(boolean commits) {
+    Table<Title> rows = context.getBean(Phasegate.class).getTable(Application.TITLE);
+    JdbcTransactionManager other =
+        new JdbcTransactionManager(new DriverManagerDataSource(server.getUri()));
+    context.getBean(DataSourcePostProcessor.class).postProcessAfterInitialization(other, "other");
+    String key = "outer " + commits;
+    createJdbcTemplate()
+        .executeWithoutResult(
+            status -> {
+              jdbc.update("INSERT INTO books (title) VALUES (?)", key);
+              new TransactionTemplate(other)
+                  .executeWithoutResult(
+                      inner -> {
+                        rows.put(key + " inside", new Title("")).getOrThrow();
+                        TransactionSynchronizationManager.registerSynchronization(
+                            new TransactionSynchronization() {
+                              @Override
+                              public void afterCommit() {
+                                rows.put(key, new Title("")).getOrThrow();
+                              }
+                            });
+                      });
+              runAfterCompletion(
+                  () ->
+                      new TransactionTemplate(other)
+                          .executeWithoutResult(
+                              inner -> rows.put(key + " after", new Title("")).getOrThrow()));
+              if (!commits) {
+                status.setRollbackOnly();
+              }
+            });
+
+    assertThat(jdbc.queryForList("SELECT title FROM books", String.class).contains(key))
+        .isEqualTo(commits);
+    assertThat(rows.get(key).getOrThrow().isPresent()).isEqualTo(commits);
+    assertThat(rows.get(key + " inside").getOrThrow().isPresent()).isEqualTo(commits);
+    assertThat(rows.get(key + " after").getOrThrow()).isPresent();
+  }
+
+  @Test
+  void commitsWriteAfterInnerTransactionBesideSessionOfOtherDatabase() {
+    LocalContainerEntityManagerFactoryBean factory = new LocalContainerEntityManagerFactoryBean();
+    factory.setDataSource(new DriverManagerDataSource(server.getUri()));
+    factory.setJpaVendorAdapter(new HibernateJpaVendorAdapter());
+    factory.setManagedTypes(PersistenceManagedTypes.of());
+    factory.afterPropertiesSet();
+    Table<Title> rows = context.getBean(Phasegate.class).getTable(Application.TITLE);
+    TransactionTemplate template = createJdbcTemplate();
+    try {
+      new TransactionTemplate(new JpaTransactionManager(factory.getObject()))
+          .executeWithoutResult(
+              outer ->
+                  template.executeWithoutResult(
+                      inner ->
+                          runAfterCompletion(
+                              () ->
+                                  template.executeWithoutResult(
+                                      joined -> rows.put("inner", new Title("")).getOrThrow()))));
+    } finally {
+      factory.destroy();
+    }
+
+    assertThat(rows.get("inner").getOrThrow()).isPresent();
+  }
+
+  @Test
+  void joinsEachTransactionOnConnectionThatApplicationHasBound() throws SQLException {
+    DataSource pool = context.getBean(DataSource.class);
+    Table<Title> rows = context.getBean(Phasegate.class).getTable(Application.TITLE);
+    JdbcTransactionManager manager = new JdbcTransactionManager(pool);
+    context.getBean(DataSourcePostProcessor.class).postProcessAfterInitialization(manager, "bound");
+    try (Connection connection = pool.getConnection()) {
+      TransactionSynchronizationManager.bindResource(pool, new ConnectionHolder(connection));
+      for (int index = 0; index < 2; index++) {
+        new TransactionTemplate(manager)
+            .executeWithoutResult(
+                status -> {
+                  rows.put("bound", new Title("")).getOrThrow();
+                  status.setRollbackOnly();
+                });
+      }
+    } finally {
+      TransactionSynchronizationManager.unbindResource(pool);
+    }
+
+    assertThat(rows.get("bound").getOrThrow()).isEmpty();
   }
 
   @Test
