@@ -4,6 +4,6 @@ Found by an independent tester (a model), area releases. Case: `job-postgres-log
 
 **Cause.** A job reads each row's marker with a commit that cannot succeed. On PostgreSQL that was a failed transaction: 386 bytes of log for each row.
 
-**Fix.** The adapter answers such a commit with a query if the marker is absent. A row that a repeated lease finds done still logs an error.
+**Fix.** The adapter answers such a commit with queries. The first fix did so only for an absent marker, so a repeated lease still waited for an application's lock on a row that was done.
 
 **Test.** `MarkerReadTest`.

@@ -38,8 +38,10 @@ record RowWrites(FencedSession session) {
    * higher revision than this transaction has. Another attempt sees that row.
    */
   CommitResponse commit(CommitRequest request) throws SQLException {
-    if (isMarkerRead(request) && !Inbox.isMarkerRefused(session.pipeline(), request)) {
-      return CommitResponse.newBuilder().setOutcome(CommitResponse.Outcome.CONFLICT).build();
+    if (isMarkerRead(request)) {
+      return Inbox.isMarkerRefused(session.pipeline(), request)
+          ? describeFailedCondition(request, Inbox.MARKER_CONDITION)
+          : CommitResponse.newBuilder().setOutcome(CommitResponse.Outcome.CONFLICT).build();
     }
     for (int attemptCount = 1; ; attemptCount++) {
       try {
@@ -64,7 +66,7 @@ record RowWrites(FencedSession session) {
 
   /**
    * A named job reads each row's marker with a commit that cannot succeed. As a failed transaction,
-   * each would add an error to the server's log.
+   * each would add an error to the server's log, and wait for the row's key lock.
    */
   private static boolean isMarkerRead(CommitRequest request) {
     return request.hasMarker()

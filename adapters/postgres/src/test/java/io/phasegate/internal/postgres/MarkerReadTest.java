@@ -9,6 +9,8 @@ import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.RowWrite;
+import java.sql.Connection;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
 /** The commit with which a named job reads the marker of a row. */
@@ -24,6 +26,22 @@ class MarkerReadTest extends TableFixture {
     // A failed transaction would have used a revision.
     assertThat(commitWithMarker(createPut("a", OLD_RECORD)).getRevision()).isEqualTo(revision + 1);
     assertThat(commitWithMarker(read).getOutcome()).isEqualTo(CommitResponse.Outcome.DUPLICATE);
+  }
+
+  @Test
+  void readsMarkerOfRowThatApplicationHasLocked() throws SQLException {
+    raiseFence(1, 1, 1);
+    commitWithMarker(createPut("a", OLD_RECORD));
+    String locks =
+        "SELECT pg_advisory_xact_lock(%d) FROM phasegate.rows_cart FOR UPDATE"
+            .formatted(Revisions.computeKeyLockId("cart", "a"));
+
+    try (Connection unused = beginTransaction("READ COMMITTED", locks)) {
+      assertThat(
+              commitWithMarker(createPut("a", OLD_RECORD).setExpectedRevision(Long.MAX_VALUE))
+                  .getOutcome())
+          .isEqualTo(CommitResponse.Outcome.DUPLICATE);
+    }
   }
 
   private CommitResponse commitWithMarker(RowWrite.Builder write) {
