@@ -3,8 +3,10 @@ package io.phasegate.internal.postgres;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.pool2.BasePooledObjectFactory;
 import org.apache.commons.pool2.PooledObject;
@@ -41,6 +43,9 @@ final class ConnectionPool implements ConnectionSource {
 
   /** The driver takes the first primary of the URL's hosts, which can be a former one. */
   private final AtomicInteger firstHostIndex = new AtomicInteger();
+
+  /** The driver passes over a host that was a standby in the last 10 s, but may be promoted. */
+  private final AtomicBoolean areHostStatusesOutdated = new AtomicBoolean();
 
   ConnectionPool(JdbcUrl url) {
     GenericObjectPoolConfig<Connection> config = new GenericObjectPoolConfig<>();
@@ -81,6 +86,7 @@ final class ConnectionPool implements ConnectionSource {
   public void reportWrongServer(Connection connection) throws SQLException {
     int hostIndex = openConnections.getOrDefault(connection, -1);
     firstHostIndex.compareAndSet(hostIndex, hostIndex + 1);
+    areHostStatusesOutdated.set(true);
     reportServerLoss(connection);
   }
 
@@ -106,7 +112,11 @@ final class ConnectionPool implements ConnectionSource {
     @Override
     public Connection create() throws SQLException {
       int hostIndex = firstHostIndex.get();
-      Connection connection = url.openConnection(DEFAULT_PARAMETERS, hostIndex);
+      Map<String, String> parameters = new HashMap<>(DEFAULT_PARAMETERS);
+      if (areHostStatusesOutdated.getAndSet(false)) {
+        parameters.put("hostRecheckSeconds", "-1");
+      }
+      Connection connection = url.openConnection(parameters, hostIndex);
       openConnections.put(connection, hostIndex);
       return connection;
     }

@@ -69,6 +69,16 @@ final class JdbcUrl {
 
   /** Tries the hosts from {@code firstHostIndex} on, modulo their number. */
   Connection openConnection(Map<String, String> defaults, int firstHostIndex) throws SQLException {
+    return connectToHosts(defaults, firstHostIndex, getHostCount());
+  }
+
+  /** Tries only one host, whatever status the driver has cached for it. */
+  Connection openHostConnection(Map<String, String> defaults, int hostIndex) throws SQLException {
+    return connectToHosts(defaults, hostIndex, /* hostCount= */ 1);
+  }
+
+  private Connection connectToHosts(Map<String, String> defaults, int firstHostIndex, int hostCount)
+      throws SQLException {
     String rotatedAddress =
         HOST_LIST
             .matcher(address)
@@ -76,7 +86,7 @@ final class JdbcUrl {
                 hostList -> {
                   List<String> hosts = Arrays.asList(hostList.group().split(",", -1));
                   Collections.rotate(hosts, -firstHostIndex);
-                  return String.join(",", hosts);
+                  return String.join(",", hosts.subList(0, hostCount));
                 });
     Properties properties = new Properties();
     properties.putAll(defaults);

@@ -28,7 +28,7 @@ final class ServerSurvey {
   }
 
   private static long readEpoch(JdbcUrl url, int hostIndex) {
-    try (Connection connection = url.openConnection(PARAMETERS, hostIndex);
+    try (Connection connection = url.openHostConnection(PARAMETERS, hostIndex);
         Statement statement = connection.createStatement();
         ResultSet row =
             statement.executeQuery(

@@ -34,6 +34,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.hostchooser.GlobalHostStatusTracker;
+import org.postgresql.hostchooser.HostStatus;
+import org.postgresql.jdbc.PgConnection;
+import org.postgresql.util.HostSpec;
 
 /** Databases that are restarted, promoted, empty or another cluster's. */
 class DatabaseRecoveryTest extends TableFixture {
@@ -218,6 +222,39 @@ class DatabaseRecoveryTest extends TableFixture {
                         running.getRow(createGet(NEXT_EPOCH, "a").build()))
                     .map(call -> call.handle((response, error) -> error == null).join())
                     .reduce(true, Boolean::logicalAnd));
+      }
+    }
+  }
+
+  @Test
+  void findsPromotedHostThatDriverRemembersAsStandby() throws Exception {
+    PostgresServer primary = POSTGRES.database.server;
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    try (PostgresServer standby = primary.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri());
+        PostgresTable promoted = openTable(standby.getUri())) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+      resumeStore(promoted, pollStore(promoted));
+      JdbcUrl url =
+          new JdbcUrl(
+              primary
+                      .getUri()
+                      .replaceFirst("(:\\d+)/", "$1," + standby.getUri().split("/", -1)[2] + "/")
+                  + "&targetServerType=primary");
+      PgConnection driverConnection = connection.unwrap(PgConnection.class);
+      HostSpec host = driverConnection.getQueryExecutor().getHostSpec();
+
+      GlobalHostStatusTracker.reportHostStatus(host, HostStatus.Secondary);
+      assertThat(ServerSurvey.readHighestEpoch(url)).isEqualTo(NEXT_EPOCH);
+
+      GlobalHostStatusTracker.reportHostStatus(host, HostStatus.Secondary);
+      try (ConnectionPool pool = new ConnectionPool(url)) {
+        pool.reportWrongServer(pool.borrowConnection());
+        assertThat(
+                TestDatabase.executeSql(
+                    pool.borrowConnection(), "SELECT last_value FROM phasegate.table_fence"))
+            .containsExactly(Long.toString(NEXT_EPOCH));
       }
     }
   }
