@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.FenceRules;
-import io.phasegate.internal.spi.ExemptMessages;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
@@ -18,8 +17,9 @@ import java.util.TreeMap;
 
 /**
  * Splits and scans tables in physical order, which needs no index. A record that moves behind the
- * scan is found by the next count, and converted in the next pass. A check has no count, and scans
- * one unbounded range. Such a scan returns to the start of a table that has been rewritten.
+ * scan is found by the next count, and converted in the next pass. An exhaustive scan comes here
+ * only if {@link KeyScanner} lacks an index. Like each unbounded one, it then returns to the start
+ * of a table that has been rewritten.
  */
 final class HeapScanner {
   /** Bounds the time of a scan through pages that have nothing to convert. */
@@ -43,17 +43,10 @@ final class HeapScanner {
         HeapPosition.createPageStart(tableIndex, start.getPage() + MAX_PAGES_PER_SCAN).limitTo(end);
     Sql condition =
         Sql.of(
-            """
-        t.ctid >= $1::tid AND t.ctid < $2::tid AND ($3) IS TRUE
-          AND (t.phasegate_version <> $4 OR $5 > ANY(t.phasegate_residual_versions))
-          AND (t.phasegate_version > $4 AND $6 = ANY(t.phasegate_residual_versions)) IS NOT TRUE
-        """,
+            "t.ctid >= $1::tid AND t.ctid < $2::tid AND $3",
             HeapPosition.formatTupleId(start.tupleId()),
             HeapPosition.formatTupleId(next.tupleId()),
-            table.filter(),
-            request.getTargetVersion(),
-            request.getMinResidualVersion(),
-            ExemptMessages.MIN_VERSION_MARKER);
+            table.createScanCondition(request));
     // A parallel scan, or an index scan for the filter, would not return rows in physical order.
     pipeline.addSetting("max_parallel_workers_per_gather", "0");
     pipeline.addStatement(Sql.of("LOCK $1 IN ACCESS SHARE MODE", table.name()));

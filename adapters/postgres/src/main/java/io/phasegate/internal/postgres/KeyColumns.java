@@ -84,6 +84,20 @@ record KeyColumns(List<String> names, List<KeyType> types) {
       int columnIndex = index;
       input.addTexts("key_" + index, item -> parseKey(getKey.apply(item)).get(columnIndex));
     }
+    return listInputValues();
+  }
+
+  /** Returns the relation {@code u} with one row for each of {@code keys}, in their order. */
+  Sql createKeyRelation(List<String> keys) {
+    List<List<String>> rows = keys.stream().map(this::parseKey).toList();
+    return Sql.of(
+        "unnest($1) u($2)",
+        joinColumns(index -> Sql.bindTexts(rows.stream().map(row -> row.get(index)).toList())),
+        joinColumns(index -> Sql.of("key_" + index)));
+  }
+
+  /** Returns the column values of the key in the relation {@code u}. */
+  Sql listInputValues() {
     return joinColumns(index -> types.get(index).castValue(Sql.of("u.key_" + index)));
   }
 

@@ -22,10 +22,16 @@ final class Outbox {
 
   private static final String FIRST_SEQUENCE_STATE = "PG102";
 
+  private static final Sql TABLE_NAME = Sql.of("phasegate.outbox");
+
   private Outbox() {}
 
+  static boolean isOutbox(RecordTable table) {
+    return table.name().equals(TABLE_NAME);
+  }
+
   static RecordTable getRecordTable(String format) {
-    return RecordTable.createShared(Sql.of("phasegate.outbox"), KEYS, format);
+    return RecordTable.createShared(TABLE_NAME, KEYS, format);
   }
 
   /**

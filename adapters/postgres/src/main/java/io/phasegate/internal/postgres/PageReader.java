@@ -26,16 +26,23 @@ final class PageReader {
 
   private record SizedRecord(StoredRecord record, long cumulativeBytes) {}
 
+  private static long limitBytes(int requestedBytes) {
+    return Math.max(1, Math.min(Integer.toUnsignedLong(requestedBytes), Limits.MAX_BATCH_BYTES));
+  }
+
+  /** Returns the number of rows that are expected to fill a page. */
+  long getRowLimit(RecordTable table, int requestedBytes) {
+    Long meanRecordBytes = meanRecordBytesByTable.get(table.name());
+    return meanRecordBytes == null
+        ? INITIAL_ROW_LIMIT
+        : Math.min(MAX_ROW_LIMIT, limitBytes(requestedBytes) / meanRecordBytes + 1);
+  }
+
   /** Commits {@code pipeline} with {@code query}, which is a {@link RecordTable#selectRecords}. */
   Page readPage(Pipeline pipeline, RecordTable table, Sql query, int requestedBytes)
       throws SQLException {
-    long maxBytes =
-        Math.max(1, Math.min(Integer.toUnsignedLong(requestedBytes), Limits.MAX_BATCH_BYTES));
-    Long meanRecordBytes = meanRecordBytesByTable.get(table.name());
-    long rowLimit =
-        meanRecordBytes == null
-            ? INITIAL_ROW_LIMIT
-            : Math.min(MAX_ROW_LIMIT, maxBytes / meanRecordBytes + 1);
+    long maxBytes = limitBytes(requestedBytes);
+    long rowLimit = getRowLimit(table, requestedBytes);
     Sql size =
         Sql.of("(octet_length(key) + $1 + $2)", RecordTable.ENVELOPE_BYTES, RECORD_OVERHEAD_BYTES);
     List<SizedRecord> rows =

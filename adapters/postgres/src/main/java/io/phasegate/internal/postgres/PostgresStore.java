@@ -46,6 +46,7 @@ abstract class PostgresStore implements FencedStore {
   private final ControlOperations control;
   private final DatabaseRecovery recovery;
   private final HeapScanner scanner = new HeapScanner();
+  private final KeyScanner keyScanner = new KeyScanner();
   private volatile @Nullable Catalog cachedCatalog;
   private volatile boolean hasAdoptedState;
   private volatile Map<String, Integer> tableVersions = Map.of();
@@ -271,11 +272,13 @@ abstract class PostgresStore implements FencedStore {
     return callFenced(
         CallClass.BACKGROUND,
         request.getHeader(),
-        session ->
-            scanner.scanRecords(
-                session.pipeline(),
-                listRecordTables(session.catalog(), request.getFormat()),
-                request));
+        session -> {
+          Pipeline pipeline = session.pipeline();
+          List<RecordTable> tables = listRecordTables(session.catalog(), request.getFormat());
+          return KeyScanner.acceptsRequest(pipeline, tables, request)
+              ? keyScanner.scanRecords(pipeline, tables, request)
+              : scanner.scanRecords(pipeline, tables, request);
+        });
   }
 
   @Override

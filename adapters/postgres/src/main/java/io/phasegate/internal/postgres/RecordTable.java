@@ -1,8 +1,10 @@
 package io.phasegate.internal.postgres;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.spi.ExemptMessages;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ScanRequest;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -53,6 +55,19 @@ record RecordTable(
 
   Sql matchKey(String key) {
     return Sql.of("($1) = ($2) AND $3", keys.listColumns(), keys.bindKey(key), filter);
+  }
+
+  /** Selects the records of {@code request}, in a form that no index serves. */
+  Sql createScanCondition(ScanRequest request) {
+    return Sql.of(
+        """
+        ($1) IS TRUE AND (t.phasegate_version <> $2 OR $3 > ANY(t.phasegate_residual_versions))
+          AND (t.phasegate_version > $2 AND $4 = ANY(t.phasegate_residual_versions)) IS NOT TRUE
+        """,
+        filter,
+        request.getTargetVersion(),
+        request.getMinResidualVersion(),
+        ExemptMessages.MIN_VERSION_MARKER);
   }
 
   /** Returns the query whose rows {@link #readRecord} reads. */

@@ -64,7 +64,10 @@ record ShardReader(
         .sum();
   }
 
-  /** Reads up to {@code maxRecordCount} records, from the starts of ranges of similar size. */
+  /**
+   * Reads up to {@code maxRecordCount} records, from the starts of ranges of similar size, or all
+   * records if it is {@link Long#MAX_VALUE}.
+   */
   void readRecords(long epoch, long maxRecordCount, Consumer<ScannedRecord> consumer) {
     readPages(epoch, maxRecordCount, page -> page.forEach(consumer));
   }
@@ -90,16 +93,19 @@ record ShardReader(
   }
 
   private void readPages(long epoch, long maxRecordCount, Consumer<List<ScannedRecord>> consumer) {
+    boolean isExhaustive = maxRecordCount == Long.MAX_VALUE;
     List<LocatorRange> ranges =
-        store
-            .splitRange(
-                SplitRangeRequest.newBuilder()
-                    .setShard(shard)
-                    .setFormat(format)
-                    .setMaxRangeCount(SAMPLE_RANGE_COUNT)
-                    .build())
-            .join()
-            .getRangesList();
+        isExhaustive
+            ? List.of(LocatorRange.getDefaultInstance())
+            : store
+                .splitRange(
+                    SplitRangeRequest.newBuilder()
+                        .setShard(shard)
+                        .setFormat(format)
+                        .setMaxRangeCount(SAMPLE_RANGE_COUNT)
+                        .build())
+                .join()
+                .getRangesList();
     ScanRequest.Builder request =
         ScanRequest.newBuilder()
             .setHeader(RequestHeader.newBuilder().setEpoch(epoch))
@@ -107,6 +113,7 @@ record ShardReader(
             .setFormat(format)
             .setTargetVersion(targetVersion)
             .setMaxBytes(MAX_BATCH_BYTES)
+            .setExhaustive(isExhaustive)
             .addAllReadableVersions(readableVersions);
     long remainingCount = maxRecordCount;
     for (int index = 0; index < ranges.size(); index++) {

@@ -64,6 +64,7 @@ final class ShardAccess implements LeaseWork {
                     .setMinResidualVersion(lease.getExpectedState().getLiveVersions(0))
                     .setMaxBytes(maxBytes)
                     .setSelection(getSelection())
+                    .setExhaustive(lease.hasPass())
                     .addAllReadableVersions(listScannedVersions())
                     .build()));
   }
