@@ -78,11 +78,14 @@ final class HandlerStep<R> {
     }
   }
 
-  /** The message itself can cause a timeout or a lost connection, so those use an attempt. */
+  /**
+   * The message's writes can cause a timeout or a lost connection, so those use an attempt. The
+   * repetition of a committed step has no writes, and fails for as long as the cache is down.
+   */
   private void recordCommitFailure(PhasegateException failure) {
+    boolean isRefusal = !failure.isOutcomeUnknown() && failure.getCode() != ErrorCode.TIMEOUT;
     if (failure.isRetryable()
-        && !failure.isOutcomeUnknown()
-        && failure.getCode() != ErrorCode.TIMEOUT) {
+        && (isRefusal || delivery.findCommittedShard(markerId.getStep()).isPresent())) {
       delivery.recordRefusedStep();
     }
   }

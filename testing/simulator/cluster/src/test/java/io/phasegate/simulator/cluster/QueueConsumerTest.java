@@ -283,6 +283,24 @@ class QueueConsumerTest extends QueueFixture {
     assertThat(worker.getBalance("alice")).isOne();
   }
 
+  @Test
+  void longOutageOfCacheUsesOneAttempt() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    worker.dropTrafficTo(StoreKind.CACHE);
+    worker.payments.consumeAsync(
+        OPTIONS.withMaxAttempts(2),
+        message ->
+            message.runOnceAsync(
+                "alice", transaction -> worker.addToBalance(transaction, "alice", 1)));
+    simulation.runFor(Duration.ofMinutes(3));
+
+    simulation.getNetwork().healPartitions();
+    waitUntil(() -> countPendingMessages("payments") == 0);
+
+    assertThat(simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10))).isEmpty();
+    assertThat(worker.getBalance("alice")).isOne();
+  }
+
   /** The table lacks the fence of a new format, and so accepts all but the calls of that format. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
