@@ -7,7 +7,7 @@ Found by an independent tester (a model), area history. Cases: `new-cluster-file
 **Cause.** The replica map names only replaced addresses, so each process takes the others from its own file. The waiting replacement was ready and empty.
 
 **Fix.** A replica answers no command until a peer has accepted its address, and neither a command nor a copy while one refuses it (`ReplicaAdmission`). If the replaced node is gone, the refusing peers are unready until the command.
-The manual has the right order.
+It does not confirm that a fence is on a majority either, which a coordinator with the edited file asked of it. The manual has the right order.
 
 | Rejected by reasoning | Why |
 |---|---|
@@ -17,4 +17,4 @@ The manual has the right order.
 **Cost.** A restarted replica that reaches no peer acknowledges no invalidation. A peer that restarts with the edited file waits for the command; if the replaced node still runs, it needs the former file first.
 On a host that has both the replacement and a peer, `cluster up` waits for the command.
 
-**Tests.** `CacheCopyTest`: `replacementAcknowledgesNoInvalidationBeforeTheCommand`, `peersOfLostReplicaAreUnreadyWhileItsReplacementWaitsForTheCommand`.
+**Tests.** `CacheCopyTest`: `replacementAcknowledgesNoInvalidationBeforeTheCommand`, `replacementConfirmsNoFenceBeforeTheCommand`, `peersOfLostReplicaAreUnreadyWhileItsReplacementWaitsForTheCommand`.

@@ -212,7 +212,11 @@ public final class CacheNode implements NodeService {
         .handlers()
         .register(
             CacheMethods.CHECK_FENCE_RECOVERABLE,
-            (peer, epoch) -> recovery.checkFenceRecoverable(epoch.getValue()));
+            (peer, epoch) -> {
+              // With a waiting replacement, one member would count as a majority.
+              admission.checkNotRefused();
+              return recovery.checkFenceRecoverable(epoch.getValue());
+            });
   }
 
   private void registerStoreMethods(BackfillOperations operations, EntryScanner scanner) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -294,6 +295,23 @@ class CacheCopyTest extends AccountFixture {
                     channel.call(CacheMethods.RUN_BATCH, batch.build(), Duration.ofSeconds(1))))
         .hasMessageContaining("phasegate cache replace cache-1 new-1:7000");
     assertThat(cluster.getNodes()).allMatch(SimulatedNode::isReady);
+  }
+
+  /** A coordinator with the edited cluster file sends its fences to the replacement. */
+  @Test
+  void replacementConfirmsNoFenceBeforeTheCommand() {
+    startReplacement("cache-1", "new-1");
+    RpcChannel channel =
+        simulation.startProcess("edited").createTransport().openChannel(new Address("new-1", 7000));
+
+    assertThatThrownBy(
+            () ->
+                simulation.awaitResult(
+                    channel.call(
+                        CacheMethods.CHECK_FENCE_RECOVERABLE,
+                        UInt64Value.of(1),
+                        Duration.ofSeconds(1))))
+        .hasMessageContaining("phasegate cache replace cache-1 new-1:7000");
   }
 
   @Test
