@@ -56,10 +56,25 @@ final class ShardClient {
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callDeduplicated(
       RpcMethod<Q, R> method, Q request) {
-    return getHistoryPosition()
-        .thenCompose(position -> sendWithRequestId(method, request, position))
+    return sendWithPosition(method, request)
+        .exceptionallyCompose(
+            error ->
+                isPositionLost(PhasegateException.from(error))
+                    ? sendWithPosition(method, request)
+                    : CompletableFuture.failedFuture(error))
         .thenApply(
             response -> Messages.parseMessage(method.responseParser(), response.getResponse()));
+  }
+
+  private CompletableFuture<DeduplicatedResponse> sendWithPosition(
+      RpcMethod<?, ?> method, MessageLite request) {
+    return getHistoryPosition()
+        .thenCompose(position -> sendWithRequestId(method, request, position));
+  }
+
+  /** Returns whether a recovered shard has refused the position, and no attempt can take effect. */
+  private static boolean isPositionLost(PhasegateException failure) {
+    return failure.getCode() == ErrorCode.HISTORY_EXPIRED && !failure.isOutcomeUnknown();
   }
 
   private CompletableFuture<Long> getHistoryPosition() {

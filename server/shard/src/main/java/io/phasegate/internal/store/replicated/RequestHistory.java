@@ -38,7 +38,14 @@ final class RequestHistory {
       ShardTransaction transaction, DeduplicatedRequest request, Supplier<MessageLite> operation) {
     long position = transaction.getLong(POSITION_KEY);
     long oldestPosition = Math.max(0, position - capacity);
-    if (request.getHistoryPosition() < oldestPosition || request.getHistoryPosition() > position) {
+    if (request.getHistoryPosition() > position) {
+      // The position is from lost state, so this state has no attempt of the request.
+      throw new PhasegateException(
+          ErrorCode.HISTORY_EXPIRED,
+          "historyPosition=%d is above the shard's position=%d"
+              .formatted(request.getHistoryPosition(), position));
+    }
+    if (request.getHistoryPosition() < oldestPosition) {
       throw PhasegateException.createUnknownOutcome(
           ErrorCode.HISTORY_EXPIRED,
           "historyPosition="

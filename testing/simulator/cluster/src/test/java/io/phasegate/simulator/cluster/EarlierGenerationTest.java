@@ -313,6 +313,20 @@ class EarlierGenerationTest extends RecoveryFixture {
   }
 
   @Test
+  void acknowledgesWriteThatStartsSoonAfterRestoreOfTable() {
+    simulation.awaitResult(worker.balances.putAsync("alice", new Amount(0))).getOrThrow();
+    SimulatedDisk image = createImage("table");
+    for (int cents = 1; cents <= 5; cents++) {
+      simulation.awaitResult(worker.balances.putAsync("alice", new Amount(cents))).getOrThrow();
+    }
+
+    trustImage("table", image);
+    simulation.awaitResult(worker.balances.putAsync("alice", new Amount(100))).getOrThrow();
+
+    assertThat(worker.getBalance("alice")).isEqualTo(100);
+  }
+
+  @Test
   void resumesQueueTwiceWhileCacheIsDown() {
     SimulatedDisk image = createImage("queue");
     cluster.getNodes().stream()
