@@ -4,45 +4,38 @@ Independent testers (models) and the authors of fixes noted these from the code,
 
 ## Values
 
-- The test kit accepts a first refinement in a layout file without `#refinements`; the coordinator refuses it.
+- With `down` b = min(a, b), an edit of a makes the hidden b visible.
+- With a sorting `up`, new code reads no unknown Protobuf fields of the moved elements. If the list key is a message, an update can lose them.
+- If `up` sorts a keyed list and new code has written another order, an old build's edit gives an order that neither wrote.
+- Above 256 overridden elements, `ConflictSearch` checks its guess on one pseudo-random split, so it can blame an element for its neighbor's conflict.
 - A put that overrides a field in each of 3,000 list elements takes about 20 s.
 - A written notation stays in `phasegate_residuals` after the contract, and counts against no limit: 1.4 MB for a payload of 0.4 MB.
-
-Not tried: stored unknown Protobuf fields in nested types, written defaults in mapped columns, and an order that `up` sorts away.
 
 ## Built-in stores
 
 - If only some table shards are recovered and the queue is restored afterwards, an intact shard still knows the messages as settled, so the lost steps do not run.
 - If the queue is restored first and the table relays its outbox before its own restore, follow-ups may be duplicated.
 - A second full restore of one backup gets the term count of the first. A process that survives both ignores the new link checks, and a surviving relay returns cached evidence.
-- A cache replacement that waits for `cache replace` still acknowledges fences to a coordinator that has the edited file.
 - A full restore to other addresses, while the original cache still runs, keeps a replaced address if the new node of that ID has not started yet.
 - A former cache node that keeps running stays a member with the same instance name, so a crash of its replacement would not exclude that node.
-- `EntryRepairer.canStore` does not reset `checkedWriteCount` when the peers differ, so an idle group may never repair that entry.
+- If all peers restart with a moved node's successor while its former process is paused, they do not know of that process.
+- After a queue node's clock was ahead, the queue's time stays ahead, so the downtime of a later restart of all its replicas does not count towards delays.
 - One client's unread large responses make a node drop those of other clients.
-- A table shard that accepts a step's fence and refuses its commit uses an attempt of a healthy message each time.
-- At the thread limit, if the monitor of `ApplicationPool` gets no thread either, a deferred worker waits for the next task.
 - Seen: 163 misses on a single cache node of 192 MB under overload. They are probably evictions, and were not traced.
+- Seen before 0.2.0, and never traced: an undercount in `conversion-lossy`, and 15 misses in a killed run of `postgres-redis`.
 
-Not run: `HISTORY_EXPIRED`, node-wide budgets, restores that lose writes behind relays, clock steps, and S1 to S3 at their sizes.
+Not run: `HISTORY_EXPIRED` by the count of commits, the limit of pending commands, `cache replace` to another address under load, and S1 to S3 at their sizes.
 
 ## PostgreSQL, Redis and column changes
 
 - An application's pool with a multi-host URL that lacks `targetServerType=primary` keeps reconnecting to a former primary that is first.
-- The driver caches a host's status for 10 s, so `ServerSurvey` may skip a host that was just promoted, and a pool may fail an attempt.
 - Writers of one hot row win in random order (7 s at most with 16 processes), and writes in an application's transaction take no reservation.
-- An outer transaction of a manager that is not a bean takes the completion of an inner one of another database, whose after-commit enqueue would commit it early.
-- `INSERT INTO archive TABLE moved` in a function is not refused, nor is a dropped column of a domain over a `NOT NULL` domain.
-- A name that a contracted version dropped, and that a later one adds again, may lose `NOT NULL` in a temporary copy.
-
-Not run: Spring under faults, PostgreSQL 16 and 17, and a rollback while an undeclared service holds the contract.
+- A named job does not scan again after a restore or an asynchronous failover. Its record count includes the done rows again after each `quarantine retry`.
+- A `@Cacheable` loader that calls another cached method of the same row can store a replaced value, if the two keys are in different cache groups.
+- A Spring Boot application without a web server exits when its own threads end, although it has `@QueueListener` methods.
+- `CREATE TEMP TABLE ... LIKE` keeps `NOT NULL` on the hidden columns if it shares its string with another statement.
 
 ## Operator's tools
 
-- An `UPDATE` of an unmapped column can move an unconvertible PostgreSQL row behind the check's scan.
-- `residuals purge`, `remove messages` and `plan --all` scan PostgreSQL by `ctid`, so a table rewrite may hide records from them.
-- A revert removes the failed check, so `apply` accepts the same build again. Its change still waits for a new check once a worker runs.
-- `can-deploy` waits until its timeout while the last worker is connected but takes no lease.
-- A hook command that times out leaves its children running, and `hookUrl` has no deadline for headers that arrive slowly.
-
-Not run: `hookUrl`, the Kubernetes hook, and probes across network namespaces.
+- An operator's `pause` or a restore of the coordinator replaces the pause reason of an undeclared service.
+- Seen once: an upgraded application that starts beside a running cluster of 0.2.0, against the upgrade steps, upgrades the PostgreSQL schema. The coordinator then fails.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CopyDetectorTest {
   @TempDir private Path directory;
@@ -36,5 +37,25 @@ class CopyDetectorTest {
 
     assertThat(original.resolve("raft/restored")).doesNotExist();
     assertThat(backup.resolve("raft/restored")).exists();
+  }
+
+  /** Release 0.2.0 sets the mode of every file before it refuses upgraded data. */
+  @Test
+  @ExpectedToFail(
+      value = "chmod changes the status change time, as a copy does",
+      withExceptions = AssertionError.class)
+  void keepsOriginalWhoseFilesHadTheirModeSetAgain() throws IOException, InterruptedException {
+    CopyDetector.markIfCopied(directory);
+    // Exceeds the resolution of the file system's clock.
+    Thread.sleep(50);
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        Files.setPosixFilePermissions(path, Files.getPosixFilePermissions(path));
+      }
+    }
+
+    CopyDetector.markIfCopied(directory);
+
+    assertThat(directory.resolve("raft/restored")).doesNotExist();
   }
 }

@@ -1,6 +1,7 @@
 package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.cache.ReadThroughCache;
@@ -509,6 +510,26 @@ class RecoveryTest extends RecoveryFixture {
     cluster.getNodes().forEach(SimulatedNode::restart);
     awaitRecovery();
     assertThat(getFenceEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  @ExpectedToFail("Both restores begin the same generation, so the process keeps its producer ID")
+  void acceptsEnqueueOfProcessThatWasPausedDuringSecondRestoreOfOneBackup() {
+    Map<String, SimulatedDisk> images = createAllImages("");
+    markRestored(images);
+    Map<String, SimulatedDisk> copies = new TreeMap<>(images);
+    copies.replaceAll((nodeId, image) -> image.createImage());
+    restoreImages(copies);
+    awaitRecovery();
+    worker.enqueuePayments(List.of(PAYMENT));
+    worker.process.pause();
+    restoreImages(images);
+    awaitRecovery();
+
+    worker.process.resume();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThatNoException().isThrownBy(() -> worker.enqueuePayments(List.of(PAYMENT)));
   }
 
   @Test
