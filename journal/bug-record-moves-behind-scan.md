@@ -7,4 +7,4 @@
 - **Rejected.** An upper key as that limit: the server ends an index scan only by a row comparison's first column, so each call would read the rest of a producer's messages.
 - **Remains.** If no unique index has the key columns in the mapping's order, with their collation and default operator class, each page would sort the whole table. Such a format is still scanned in physical order.
 - **Cost.** Two transactions for each page, and random reads where the key does not follow the physical order.
-- **Test.** `KeyScannerTest`.
+- **Test.** `KeyScannerTest`, of which `findsRowsThatUpdatesMoveWithoutOrderedIndex` is expected to fail.

@@ -8,4 +8,4 @@ Seeds 1,000 to 3,999, of which 30% have relays, gave no violation in 4.2 million
 **Result.** No bug showed. The process moves its calls to an alternate relay within about 2 s, and their retries fit the 15 s of a call.
 `NodeRoute` had been added for this after the exemption was written. It tries three alternates only, so a node that just one other relay reaches stays unreachable.
 
-**Tests.** `RandomRunTest`, with the strict `HealthModel`, and `RelayTransportTest.leavesRelayThatCannotReachNodeAndReturnsAfterRepair`.
+**Tests.** `RandomRunTest`, with the strict `HealthModel`, and `RelayTransportTest.leavesRelayThatCannotReachNodeAndReturnsAfterRepair`. `linkCheckReachesEachNodeThatOnlyOneRelayReaches` is expected to fail.

@@ -6,4 +6,4 @@
 - **Fix.** The check runs with its owner's privileges, and is skipped for a role without `USAGE` on the schema, which can write no
   enforced table.
 - **Cost.** Such a role makes one more round trip for each statement, and can query a former primary.
-- **Test.** `SqlWritersTest.runsQueryOfRoleWithoutAccessToLibraryTables`.
+- **Test.** `SqlWritersTest.runsQueryOfRoleWithoutAccessToLibraryTables`. `DatabaseRecoveryTest.refusesOtherDatabaseForRoleWithoutAccessToSchema` is expected to fail.

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.hostchooser.GlobalHostStatusTracker;
 import org.postgresql.hostchooser.HostStatus;
@@ -256,6 +257,22 @@ class DatabaseRecoveryTest extends TableFixture {
                     pool.borrowConnection(), "SELECT last_value FROM phasegate.table_fence"))
             .containsExactly(Long.toString(NEXT_EPOCH));
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "that role cannot run the check", withExceptions = AssertionError.class)
+  void refusesOtherDatabaseForRoleWithoutAccessToSchema() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    executeSql("UPDATE phasegate.heartbeats SET cluster_id = 7; CREATE ROLE schemaless_reporter");
+    RequestHeader header = RequestHeader.newBuilder().setEpoch(NEXT_EPOCH).setClusterId(7).build();
+    try (Connection connection = DriverManager.getConnection(POSTGRES.database.server.getUri())) {
+      TestDatabase.executeSql(connection, "SET ROLE schemaless_reporter");
+
+      assertThat(
+              getStore().openSqlSession(connection, new TreeMap<>()).findDatabaseMismatch(header))
+          .isPresent();
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The exhaustive scans of a check, a purge, a removal of messages and a full plan. */
 class KeyScannerTest extends TableFixture {
@@ -91,6 +92,21 @@ class KeyScannerTest extends TableFixture {
     assertThat(scanKeys(getStore()))
         .containsExactlyElementsOf(
             executeSql("SELECT id FROM carts WHERE phasegate_version = 1 ORDER BY ctid"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "the scan is in physical order", withExceptions = AssertionError.class)
+  void findsRowsThatUpdatesMoveWithoutOrderedIndex() throws SQLException {
+    createCarts("text", "NOT NULL", "CREATE UNIQUE INDEX ON carts (id text_pattern_ops)");
+
+    List<String> keys =
+        scanKeys(
+            getStore(),
+            "SET phasegate.epoch = 1; DELETE FROM carts WHERE number <= 2500",
+            "VACUUM carts",
+            "SET phasegate.epoch = 1; UPDATE carts SET number = number + 1");
+
+    assertThat(keys.stream().distinct()).hasSize(500);
   }
 
   @Test

@@ -51,6 +51,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RelayTransportTest {
   private static final RpcMethod<FleetState, FleetState> ECHO =
@@ -344,6 +345,21 @@ class RelayTransportTest {
 
     assertThat(findUnreachableNodes(2)).containsExactlyInAnyOrder("cache-0", "cache-29");
     assertThat(findUnreachableNodes(402)).containsExactly("cache-29");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a process has three alternates", withExceptions = AssertionError.class)
+  void linkCheckReachesEachNodeThatOnlyOneRelayReaches() {
+    for (int index = 0; index < relays.size(); index++) {
+      for (NodeConfig relay : relays) {
+        if (!relay.equals(relays.get(index))) {
+          simulation.getNetwork().dropTraffic(relay.id(), nodes.get(index).id());
+        }
+      }
+    }
+    findUnreachableNodes(2);
+
+    assertThat(findUnreachableNodes(402)).isEmpty();
   }
 
   @Test
