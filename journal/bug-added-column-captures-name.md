@@ -29,3 +29,6 @@ Column aliases (`items AS items(id, title, hidden)`) are positional: after a con
 **Cost.** Such a function must qualify the name first, or have the exempting comment. A subquery that has such a name costs up to three queries when it is prepared.
 
 **Tests.** `ColumnTriggerTest.refusesFunctionWhoseNameAddedColumnWouldCapture`, `BuildStatementsTest.refusesSubqueryWhoseNameColumnOfOtherVersionWouldCapture` and `runsSubqueryWhoseNameIsNotCaptured`. Expected failures: `joinsTableThatHasNameOfAddedColumn` and `readsOuterColumnThatHasNameOfAddedColumn` of `BuildStatementsTest`.
+
+**An independent tester (a model) of the refusal** found that it missed a name after `*`, `%`, `DISTINCT`, `CASE`, `[` or `IS DISTINCT FROM` (`subquery-operand-not-refused`), and that it refused a column
+that was added again after the contract (`readded-column-fails-subquery`). Both are fixed, and are in `BuildStatementsTest`.

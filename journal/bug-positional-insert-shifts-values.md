@@ -33,3 +33,7 @@ A correct `INSERT` whose source can neither be planned by itself nor named, such
 
 **Tests.** `BuildStatementsTest.refusesInsertWhoseValuesWouldShift`, `runsInsertWhoseValuesKeepTheirColumns` and `refusesInsertThatWasPreparedForOtherVersion`.
 The expected failures are `insertsByPositionIntoCopyThatFunctionCreates`, `insertsQueryOfClientWithoutLibraryByPosition` and `insertsByPositionInComputedStatement`.
+
+**An independent tester (a model) of the refusal** found two more cases. Copies by `SELECT * INTO`, `AS (SELECT *)` and `AS SELECT c.*` were not recognized (`unrecognized-copy-shifts-values`); they now are.
+Whole rows that cannot shift are refused if their source cannot be counted (`whole-row-insert-refused`). That regression stays, because the refusal stores nothing and the former behavior stored wrong values.
+`BuildStatementsTest.insertsWholeRowOfVariable` is expected to fail.

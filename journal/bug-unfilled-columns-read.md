@@ -40,7 +40,9 @@ Tests: `ColumnReadinessTest.refusesUnfilledColumnsForRoleThatCannotReadSchema`, 
 ## Fourth attempt
 
 A pooler that switched to a restored server within 500 ms of a check passed queries for the rest of that time. Behind a pooler, which is recognized by its process ID, each result is now checked.
-That costs one more round trip for each query of a build whose table has an added column, also after the contract. The check takes the transaction's snapshot, so `SET TRANSACTION` must precede even a `SHOW`.
+That costs one more round trip for each query of a build whose table has an added column, also after the contract.
+The check at first also followed a `SHOW`, and so took the transaction's snapshot: an independent tester (a model) showed that `SET TRANSACTION` failed, and that `LOCK TABLE` came too late (`pooler-check-precedes-set-transaction`).
+A string that takes no snapshot is no longer checked (`StatementTaggerTest.recognizesStringThatTakesNoSnapshot`).
 Test: `ColumnReadinessTest.refusesResultOfPoolerWhoseServerIsRestoredDuringLease`.
 
 A direct connection ends with its server, and keeps the lease. It outlives only a restore into the running database, which would have to drop and reload the table within those 500 ms

@@ -45,7 +45,9 @@ public interface SqlSession {
     /** The last statement rolls back the whole transaction, not only to a savepoint. */
     ENDS_TRANSACTION,
     /** A statement can be DDL, which needs {@link #prepareSchemaChange} in a transaction. */
-    MAY_CHANGE_SCHEMA
+    MAY_CHANGE_SCHEMA,
+    /** Every statement is SHOW, SET or LOCK, none of which takes the transaction's snapshot. */
+    TAKES_NO_SNAPSHOT
   }
 
   /** An application's SQL with the version comment in each statement. */

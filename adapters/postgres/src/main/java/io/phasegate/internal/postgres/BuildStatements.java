@@ -83,15 +83,22 @@ final class BuildStatements {
         if (!table.table().equals(SqlTableRules.getTableName(build.getKey()))) {
           continue;
         }
-        Set<String> hiddenNames =
-            hiddenColumns.listHiddenNames(state.get(), build.getKey(), build.getValue());
-        for (SubqueryNames.Candidate candidate : names.listCandidates(table, hiddenNames)) {
+        if (listCandidates(names, table, build).isEmpty()) {
+          continue;
+        }
+        // This records a contract, after which the dropped names need no check.
+        hiddenColumns.hasDroppedColumns(connection, state.get(), Map.ofEntries(build));
+        for (SubqueryNames.Candidate candidate : listCandidates(names, table, build)) {
           names.checkCandidate(connection, candidate, build.getKey(), build.getValue());
-          // This records a contract, after which the dropped names need no check.
-          hiddenColumns.hasDroppedColumns(connection, state.get(), Map.ofEntries(build));
         }
       }
     }
+  }
+
+  private List<SubqueryNames.Candidate> listCandidates(
+      SubqueryNames names, Reference table, Map.Entry<String, Integer> build) {
+    return names.listCandidates(
+        table, hiddenColumns.listHiddenNames(state.get(), build.getKey(), build.getValue()));
   }
 
   private Set<String> listHiddenNames(String schema, String table, Map<String, Integer> versions) {

@@ -20,6 +20,8 @@ final class StatementTagger {
   private static final Set<String> COLUMN_LIST_ENDS = Set.of("", ",", "FROM", ")");
 
   /** With CREATE INDEX, these can fail for a table whose deferred triggers are pending. */
+  private static final Set<String> SNAPSHOTLESS_COMMANDS = Set.of("SHOW", "SET", "LOCK");
+
   private static final Set<String> SCHEMA_COMMANDS =
       Set.of("ALTER", "DROP", "CLUSTER", "REINDEX", "DO");
 
@@ -74,6 +76,10 @@ final class StatementTagger {
     if (setsTransactionMode) {
       // No query may precede SET TRANSACTION.
       properties.remove(Property.MAY_CHANGE_SCHEMA);
+    }
+    if (statements.stream()
+        .allMatch(statement -> SNAPSHOTLESS_COMMANDS.contains(getText(statement.tokens(), 0)))) {
+      properties.add(Property.TAKES_NO_SNAPSHOT);
     }
     return new TaggedSql(text.append(sql, copiedLength, sql.length()).toString(), properties);
   }

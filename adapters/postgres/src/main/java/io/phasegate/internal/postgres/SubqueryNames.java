@@ -26,7 +26,7 @@ record SubqueryNames(String sql, List<Token> tokens, List<Reference> references)
   /** A name after one of these is not an alias, a type or a field. */
   private static final Set<String> OPERAND_STARTS =
       Set.of(
-          "( , = < > + - / | ~ SELECT WHERE AND OR NOT WHEN THEN ELSE LIKE ILIKE BETWEEN"
+          "( [ , = < > + - * / % ^ | & # @ ~ SELECT DISTINCT ALL FROM IN WHERE AND OR NOT CASE WHEN THEN ELSE LIKE ILIKE BETWEEN"
               .split(" "));
 
   private static final Set<String> WHERE_CLAUSE_ENDS =
@@ -61,7 +61,7 @@ record SubqueryNames(String sql, List<Token> tokens, List<Reference> references)
     for (int index = selectIndex + 1;
         index < closeIndex && !WHERE_CLAUSE_ENDS.contains(getText(tokens, index));
         index = skipGroup(tokens, index)) {
-      if (getText(tokens, index).equals("FROM") && index < table.firstIndex()) {
+      if (startsFromClause(index) && index < table.firstIndex()) {
         isInExpression = false;
       } else if (getText(tokens, index).equals("WHERE")) {
         isInExpression = true;
@@ -77,6 +77,12 @@ record SubqueryNames(String sql, List<Token> tokens, List<Reference> references)
     return outerTables.isEmpty()
         ? List.of()
         : indexes.stream().map(index -> new Candidate(table, index, outerTables)).toList();
+  }
+
+  private boolean startsFromClause(int index) {
+    return getText(tokens, index).equals("FROM")
+        && !(getText(tokens, index - 1).equals("DISTINCT")
+            && Set.of("IS", "NOT").contains(getText(tokens, index - 2)));
   }
 
   /** Returns the index of the parenthesis around the token at {@code innerIndex}, or -1. */
@@ -135,7 +141,7 @@ record SubqueryNames(String sql, List<Token> tokens, List<Reference> references)
     String next = getText(tokens, index + 1) + getText(tokens, index + 2);
     return OPERAND_STARTS.contains(getText(tokens, index - 1))
         && !next.matches("[(.'].*|=>|:=")
-        && !getText(tokens, index - 2).matches("IS|EXTRACT|OVER|XML.*");
+        && !getText(tokens, index - 2).matches("IS|EXTRACT|OVER|XML.*|AS|\\.");
   }
 
   /** Throws if the catalog confirms {@code candidate} for a build of {@code version}. */

@@ -30,8 +30,12 @@ final class TableCopies {
                         || reference.schema().equals(SqlTableRules.getSchema(format))));
   }
 
-  /** Does nothing unless {@code tokens} are those of a CREATE TABLE. */
+  /** Does nothing unless {@code tokens} are those of a CREATE TABLE or a SELECT INTO. */
   void recordCreation(String sql, List<Token> tokens, Set<String> formats) {
+    if (getText(tokens, 0).equals("SELECT")) {
+      recordSelectInto(sql, tokens, formats);
+      return;
+    }
     int index = 0;
     while (index < tokens.size() && !getText(tokens, index).equals("CREATE")) {
       index++;
@@ -47,17 +51,58 @@ final class TableCopies {
     Optional<Reference> original = Optional.empty();
     for (index = copy.lastIndex() + 2; index + 1 < tokens.size() && original.isEmpty(); index++) {
       String previous = getText(tokens, index - 1);
+      boolean startsQuery =
+          previous.equals("AS")
+              || (previous.equals("(") && getText(tokens, index - 2).equals("AS"));
       if ((getText(tokens, index).equals("LIKE") && Set.of("(", ",").contains(previous))
-          || (getText(tokens, index).equals("TABLE") && previous.equals("AS"))
-          || (getText(tokens, index).equals("FROM")
-              && previous.equals("*")
-              && getText(tokens, index - 3).equals("AS"))) {
-        original =
-            Optional.of(TableReferences.readReference(sql, tokens, index + 1))
-                .filter(table -> mayDenoteFormat(table, formats));
+          || (getText(tokens, index).equals("TABLE") && startsQuery)) {
+        original = Optional.of(TableReferences.readReference(sql, tokens, index + 1));
+      } else if (getText(tokens, index).equals("SELECT") && startsQuery) {
+        original = findExpandedTable(sql, tokens, index, skipAsterisk(tokens, index));
       }
+      original = original.filter(table -> mayDenoteFormat(table, formats));
     }
     setOriginal(copy, original.filter(unused -> !mayDenoteFormat(copy, formats)));
+  }
+
+  private void recordSelectInto(String sql, List<Token> tokens, Set<String> formats) {
+    int index = skipAsterisk(tokens, 0);
+    if (!getText(tokens, index).equals("INTO")) {
+      return;
+    }
+    do {
+      index++;
+    } while (MODIFIERS.contains(getText(tokens, index)) || getText(tokens, index).equals("TABLE"));
+    if (index < tokens.size()) {
+      Reference copy = TableReferences.readReference(sql, tokens, index);
+      setOriginal(
+          copy,
+          findExpandedTable(sql, tokens, 0, copy.lastIndex() + 1)
+              .filter(table -> mayDenoteFormat(table, formats) && !mayDenoteFormat(copy, formats)));
+    }
+  }
+
+  /** Returns the index after a select list of {@code *} or {@code name.*}, or else -1. */
+  private static int skipAsterisk(List<Token> tokens, int selectIndex) {
+    int index = selectIndex + (getText(tokens, selectIndex + 2).equals(".") ? 3 : 1);
+    return getText(tokens, index).equals("*") ? index + 1 : -1;
+  }
+
+  /** Returns the first table after {@code fromIndex}, unless the asterisk names another. */
+  private static Optional<Reference> findExpandedTable(
+      String sql, List<Token> tokens, int selectIndex, int fromIndex) {
+    if (!getText(tokens, fromIndex).equals("FROM") || fromIndex + 1 >= tokens.size()) {
+      return Optional.empty();
+    }
+    Reference table = TableReferences.readReference(sql, tokens, fromIndex + 1);
+    String qualifier = getText(tokens, selectIndex + 1);
+    int aliasIndex =
+        table.lastIndex() + (getText(tokens, table.lastIndex() + 1).equals("AS") ? 2 : 1);
+    return qualifier.equals("*")
+            || qualifier.equals(getText(tokens, table.lastIndex()))
+            || qualifier.equals(getText(tokens, aliasIndex))
+        ? Optional.of(table)
+        : Optional.empty();
   }
 
   private synchronized void setOriginal(Reference copy, Optional<Reference> original) {

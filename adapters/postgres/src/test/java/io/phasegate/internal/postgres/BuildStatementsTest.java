@@ -241,6 +241,11 @@ class BuildStatementsTest extends SqlTableFixture {
         CREATE TEMP TABLE staged (LIKE items) | INSERT INTO staged VALUES (1, NULL, 'red')
         CREATE TEMP TABLE staged AS SELECT * FROM items | INSERT INTO staged TABLE source
         CREATE TEMP TABLE staged (LIKE items); INSERT INTO staged VALUES (1, NULL, 'red')
+        CREATE TEMP TABLE staged AS (SELECT * FROM items) | INSERT INTO staged TABLE source
+        CREATE TEMP TABLE staged AS (TABLE items) | INSERT INTO staged TABLE source
+        CREATE TEMP TABLE staged AS SELECT i.* FROM items AS i | INSERT INTO staged TABLE source
+        SELECT * INTO TEMP staged FROM items | INSERT INTO staged TABLE source
+        SELECT items.* INTO TEMPORARY TABLE staged FROM items | INSERT INTO staged TABLE source
         """,
         script ->
             assertThatThrownBy(script)
@@ -275,6 +280,8 @@ class BuildStatementsTest extends SqlTableFixture {
         CREATE TEMP TABLE items (LIKE source); INSERT INTO items VALUES (1, NULL, 'Ann'); INSERT INTO public.items TABLE items
         SET search_path = other; INSERT INTO items VALUES (1, NULL, 'Ann'); INSERT INTO public.items (id, brand) VALUES (1, 'Ann')
         SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO items SELECT * FROM source
+        CREATE TEMP TABLE staged AS SELECT s.* FROM items, source s | INSERT INTO staged VALUES (1, NULL, 'Ann') | INSERT INTO items TABLE staged
+        SELECT * INTO TEMP staged FROM items | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
         SET phasegate.versions = 'items=1'; INSERT INTO items VALUES (1, 'a', 'Ann')
         DO $$ DECLARE r items%ROWTYPE; BEGIN r.id := 1; r.brand := 'Ann'; INSERT INTO items VALUES (r.*); END $$
         DO $$ DECLARE n int := 1; BEGIN INSERT INTO items SELECT * FROM source JOIN (SELECT) s ON true WHERE id = n; END $$
@@ -461,6 +468,12 @@ class BuildStatementsTest extends SqlTableFixture {
           List.of(
               "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = %s)",
               "SELECT (SELECT max(upper(%s)) FROM public.items i) FROM sellers",
+              "SELECT (SELECT max(id * %s::int) FROM items) FROM sellers",
+              "SELECT (SELECT DISTINCT %s FROM items) FROM sellers",
+              "SELECT (SELECT max(CASE %s WHEN brand THEN 1 END) FROM items) FROM sellers",
+              "SELECT (SELECT max(ARRAY[%s]) FROM items) FROM sellers",
+              "SELECT (SELECT brand IS DISTINCT FROM %s FROM items LIMIT 1) FROM sellers",
+              "SELECT (SELECT 1 FROM items WHERE brand IS NOT DISTINCT FROM %s) FROM sellers",
               "DELETE FROM sellers s WHERE id IN (SELECT i.id FROM items i WHERE (\"%s\" = brand))",
               "SELECT 1 FROM sellers, LATERAL (SELECT FROM items WHERE brand = %s LIMIT 1) found")) {
         String sql = template.replace("%s", version == 1 ? "name" : "title");
@@ -477,12 +490,34 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
+  void runsSubqueryOnColumnThatIsAddedAgainAfterContract() throws Exception {
+    executeSql("ALTER TABLE sellers ADD title text");
+    renameTitle();
+    contractOldestVersion();
+    adoptState();
+    executeSql("ALTER TABLE items ADD title text DEFAULT 'new'");
+    assertThat(
+            runAs(2, "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE title = 'new')"))
+        .containsExactly("1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the text does not show the count", withExceptions = SQLException.class)
+  void insertsWholeRowOfVariable() throws Exception {
+    dropTitle();
+    runAs(2, "DO $$ DECLARE r items; BEGIN r.id := 1; INSERT INTO items SELECT (r).*; END $$");
+    assertThat(executeSql("SELECT id FROM items")).containsExactly("1");
+  }
+
+  @Test
   void runsSubqueryWhoseNameIsNotCaptured() throws Exception {
     renameTitle();
     for (String condition :
         List.of(
             "name IN (SELECT brand FROM items)",
             "EXISTS (SELECT FROM items WHERE brand = sellers.name)",
+            "EXISTS (SELECT count(*) name, count(i.*) FROM items i)",
+            "EXISTS (SELECT i.* name FROM items i)",
             "name IN (SELECT brand AS name FROM items ORDER BY id, name)",
             "name IN (SELECT DISTINCT ON (name) brand name FROM items)",
             "EXISTS (SELECT FROM items WHERE brand::name = name 'Ann' AND brand = name(brand))",

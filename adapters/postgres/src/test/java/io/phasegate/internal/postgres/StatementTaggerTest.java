@@ -53,4 +53,14 @@ class StatementTaggerTest {
                 .contains(Property.SELECTS_ALL_COLUMNS))
         .isEqualTo(expected);
   }
+
+  @Test
+  void recognizesStringThatTakesNoSnapshot() throws SQLException {
+    assertThat(
+            StatementTagger.tagStatements("SET a.b = 1; SHOW a.b; LOCK items", "", true)
+                .properties())
+        .contains(Property.TAKES_NO_SNAPSHOT);
+    assertThat(StatementTagger.tagStatements("SHOW a.b; TABLE items", "", true).properties())
+        .doesNotContain(Property.TAKES_NO_SNAPSHOT);
+  }
 }

@@ -180,7 +180,9 @@ final class FencedStatement extends JdbcProxy<Statement> {
       transaction.recordCursor(delegate);
     }
     Object result = callDelegate(method, arguments);
-    if (result instanceof ResultSet || (result instanceof Boolean hasRows && hasRows)) {
+    // The check is a query, so it would take the snapshot before the application does.
+    if ((result instanceof ResultSet || (result instanceof Boolean hasRows && hasRows))
+        && !properties.contains(Property.TAKES_NO_SNAPSHOT)) {
       connection.columnCheck.checkResult(state);
     }
     SQLWarning warnings = delegate.getWarnings();
