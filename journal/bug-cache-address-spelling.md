@@ -13,4 +13,4 @@ That address must now fail twice, a second apart, while the sender's own address
 
 **Cost.** A replacement is ready up to 4 s later, and only if its peers reach it.
 
-**Tests.** `CacheCommandsTest.keepsEntriesThroughRollingChangeOfAddressSpelling`, `CacheCopyTest.replicaAtUnknownAddressIsUnreadyWhileItsPeersReachNeitherAddress`.
+**Tests.** `CacheCommandsTest.keepsEntriesThroughRollingChangeOfAddressSpelling`, `CacheCopyTest.peerRefusesNoSenderWhileNeitherOfItsAddressesAnswers`.

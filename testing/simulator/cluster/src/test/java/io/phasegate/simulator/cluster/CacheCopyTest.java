@@ -20,6 +20,7 @@ import io.phasegate.internal.store.driver.CacheMethods;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryCopyRequest;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
@@ -231,6 +232,27 @@ class CacheCopyTest extends AccountFixture {
 
     assertThat(cluster.getNode("cache-2").isReady()).isTrue();
     assertEntries(Optional.empty());
+  }
+
+  @Test
+  void peerRefusesNoSenderWhileNeitherOfItsAddressesAnswers() {
+    cluster.getNode("cache-1").getProcess().pause();
+    RpcChannel channel =
+        simulation
+            .startProcess("sender")
+            .createTransport()
+            .openChannel(new Address("cache-2", 7000));
+    EntryCopyRequest request =
+        EntryCopyRequest.newBuilder().setNodeId("cache-1").setAddress("alias-1:7000").build();
+
+    for (int callCount = 0; callCount < 10; callCount++) {
+      assertThatThrownBy(
+              () ->
+                  simulation.awaitResult(
+                      channel.call(CacheMethods.LIST_KEYS, request, Duration.ofSeconds(1))))
+          .hasMessageContaining("needs an answer from address=alias-1:7000");
+      simulation.runFor(Duration.ofSeconds(1));
+    }
   }
 
   /** For the peers, it could be the member under another spelling of its address. */

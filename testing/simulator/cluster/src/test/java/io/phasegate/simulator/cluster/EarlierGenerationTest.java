@@ -222,8 +222,8 @@ class EarlierGenerationTest extends RecoveryFixture {
     first.stop();
     simulation.runFor(Duration.ofSeconds(3));
 
-    assertThat(countRecords(StoreKind.TABLE, FORMAT).values()).allMatch(count -> count == 0);
     assertThat(countFollowUpsAfterRestores(images, List.of("queue"))).isZero();
+    assertThat(countRecords(StoreKind.TABLE, FORMAT).values()).allMatch(count -> count == 0);
     assertThat(new Worker<>(DUAL_BUILD).getBalance("bob")).isOne();
   }
 
