@@ -20,11 +20,12 @@ Independent testers (models) and the authors of fixes noted these from the code,
 - A former cache node that keeps running stays a member with the same instance name, so a crash of its replacement would not exclude that node.
 - If all peers restart with a moved node's successor while its former process is paused, they do not know of that process.
 - After a queue node's clock was ahead, the queue's time stays ahead, so the downtime of a later restart of all its replicas does not count towards delays.
+- A cache replacement that completed an empty copy with other waiting replacements, and is not restarted after `cache replace` has refused one of them, can join as the last one while empty.
 - One client's unread large responses make a node drop those of other clients.
 - Seen: 163 misses on a single cache node of 192 MB under overload. They are probably evictions, and were not traced.
 - Seen before 0.2.0, and never traced: an undercount in `conversion-lossy`, and 15 misses in a killed run of `postgres-redis`.
 
-Not run: `HISTORY_EXPIRED` by the count of commits, the limit of pending commands, `cache replace` to another address under load, and S1 to S3 at their sizes.
+Not run: the retention of a recovered PostgreSQL table's follow-ups, `HISTORY_EXPIRED` by the count of commits, the limit of pending commands, `cache replace` to another address under load, and S1 to S3 at their sizes.
 
 ## PostgreSQL, Redis and column changes
 

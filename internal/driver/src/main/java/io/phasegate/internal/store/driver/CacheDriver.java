@@ -14,6 +14,7 @@ import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
@@ -133,21 +134,50 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
 
   /**
    * The map lacks the original addresses. So replacements whose file names each other would form a
-   * group of their own, and copy nothing.
+   * group of their own, and copy nothing. One member among their peers prevents that, because it
+   * refuses every waiting replacement.
    */
   private CompletableFuture<Void> checkPeerAddresses(String nodeId, Address address) {
     int shard = config.nodes().stream().map(NodeConfig::id).toList().indexOf(nodeId);
     CacheReplicaMap replicaMap = routes.replicaMap();
-    return CompletableFuture.allOf(
-        config.getReplicas(shard / getReplicaCount()).stream()
-            .filter(
-                peer ->
-                    !peer.id().equals(nodeId) && !replicaMap.containsReplacedAddresses(peer.id()))
-            .map(peer -> checkPeerAddress(address, peer))
-            .toArray(CompletableFuture<?>[]::new));
+    return Futures.collectResults(
+            config.getReplicas(shard / getReplicaCount()).stream()
+                .filter(
+                    peer ->
+                        !peer.id().equals(nodeId)
+                            && !replicaMap.containsReplacedAddresses(peer.id()))
+                .map(peer -> findPeerMismatch(address, peer))
+                .toList())
+        .thenCompose(
+            results -> {
+              List<String> mismatches = results.stream().flatMap(Optional::stream).toList();
+              return mismatches.isEmpty()
+                  ? CompletableFuture.allOf()
+                  : checkNotInOwnGroup(address, mismatches);
+            });
   }
 
-  private CompletableFuture<Void> checkPeerAddress(Address replacement, NodeConfig peer) {
+  /** A replacement that has completed a copy before its command has copied from such a group. */
+  private CompletableFuture<Void> checkNotInOwnGroup(Address replacement, List<String> mismatches) {
+    return channelPool
+        .getChannel(replacement)
+        .call(CacheMethods.IS_COPY_COMPLETE, Empty.getDefaultInstance(), BACKGROUND_TIMEOUT)
+        .thenAccept(
+            isComplete -> {
+              if (isComplete.getValue() || mismatches.size() == getReplicaCount() - 1) {
+                throw new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "the node at address=%s has %s; stop every waiting replacement, then start and replace one at a time, each with a cluster file that lacks the later moves"
+                        .formatted(replacement, mismatches.get(0)));
+              }
+            });
+  }
+
+  /**
+   * Describes the address that {@code replacement} has for {@code peer}, if it is another node's.
+   */
+  private CompletableFuture<Optional<String>> findPeerMismatch(
+      Address replacement, NodeConfig peer) {
     return channelPool
         .getChannel(replacement)
         .call(CacheMethods.GET_PEER_ADDRESS, StringValue.of(peer.id()), BACKGROUND_TIMEOUT)
@@ -155,15 +185,13 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
         .thenCompose(
             address ->
                 isAddressOfNode(address, peer)
-                    .thenAccept(
-                        isMember -> {
-                          if (!isMember) {
-                            throw new PhasegateException(
-                                ErrorCode.FAILED_PRECONDITION,
-                                "the node at address=%s has nodeId=%s at address=%s instead of address=%s; stop every waiting replacement, then start and replace one at a time, each with a cluster file that lacks the later moves"
-                                    .formatted(replacement, peer.id(), address, peer.address()));
-                          }
-                        }));
+                    .thenApply(
+                        isMember ->
+                            isMember
+                                ? Optional.empty()
+                                : Optional.of(
+                                    "nodeId=%s at address=%s instead of address=%s"
+                                        .formatted(peer.id(), address, peer.address()))));
   }
 
   /** The node's own cluster file may spell its address differently. */

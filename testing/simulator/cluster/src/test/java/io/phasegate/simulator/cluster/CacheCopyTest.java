@@ -283,6 +283,34 @@ class CacheCopyTest extends AccountFixture {
   }
 
   @Test
+  void refusesReplacementThatHasCopiedFromOtherWaitingReplacements() {
+    setEntries();
+    Map<String, String> hosts = Map.of("cache-1", "new-1", "cache-2", "new-2", "cache-3", "new-3");
+    List.of("cache-1", "cache-2", "cache-3").forEach(nodeId -> startReplacement(nodeId, hosts));
+    simulation.runFor(Duration.ofSeconds(5));
+    startReplacement("cache-1", "other-1");
+    runReplaceCommand("cache-1", "other-1");
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> runReplaceCommand("cache-2", "new-2"))
+        .hasMessageContaining("has nodeId=cache-3 at address=new-3:7000");
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void keepsEntriesIfFileOfReplacementHasOneLaterMove() {
+    setEntries();
+    Map<String, String> hosts = Map.of("cache-1", "new-1", "cache-2", "new-2");
+    List.of("cache-1", "cache-2").forEach(nodeId -> startReplacement(nodeId, hosts));
+
+    runReplaceCommand("cache-1", "new-1");
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> runReplaceCommand("cache-2", "new-2")).hasMessageContaining("copy");
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
   void keepsEntriesThroughMovesWhoseFilesHaveTheEarlierOnes() {
     setEntries();
     Map<String, String> hosts = new HashMap<>();
