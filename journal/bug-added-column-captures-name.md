@@ -32,3 +32,5 @@ Column aliases (`items AS items(id, title, hidden)`) are positional: after a con
 
 **An independent tester (a model) of the refusal** found that it missed a name after `*`, `%`, `DISTINCT`, `CASE`, `[` or `IS DISTINCT FROM` (`subquery-operand-not-refused`), and that it refused a column
 that was added again after the contract (`readded-column-fails-subquery`). Both are fixed, and are in `BuildStatementsTest`.
+Another tester showed the second for a role without access to the schema, and a refused `timestamp with time zone` literal (`readded-column-fails-restricted-role`, `typed-literal-fails-subquery`). Those are fixed too.
+The check still misses a statement after `SET` in its string, in `DO` or in `CREATE TABLE AS`, and a few more positions (`subquery-position-not-refused`). No fix was tried; `refusesCapturedNameAfterSettingInSameString` is expected to fail.

@@ -37,3 +37,6 @@ The expected failures are `insertsByPositionIntoCopyThatFunctionCreates`, `inser
 **An independent tester (a model) of the refusal** found two more cases. Copies by `SELECT * INTO`, `AS (SELECT *)` and `AS SELECT c.*` were not recognized (`unrecognized-copy-shifts-values`); they now are.
 Whole rows that cannot shift are refused if their source cannot be counted (`whole-row-insert-refused`). That regression stays, because the refusal stores nothing and the former behavior stored wrong values.
 `BuildStatementsTest.insertsWholeRowOfVariable` is expected to fail.
+Another tester showed that the wider recognition took a `WITH` query, a quoted alias or a block's variable for a copy (`unrelated-table-counts-as-copy`). That is fixed.
+That tester also showed that the catalog query took a transaction's snapshot before a `LOCK` in the same string (`insert-check-precedes-lock`); no query precedes it now (`takesNoSnapshotBeforeLockInSameString`).
+Copies by `SELECT *, 0`, `ONLY`, `DISTINCT` or a joined table stay unrecognized (`other-copy-forms-shift-values`). No fix was tried, since each wider recognition has refused healthy SQL.

@@ -46,7 +46,7 @@ public interface SqlSession {
     ENDS_TRANSACTION,
     /** A statement can be DDL, which needs {@link #prepareSchemaChange} in a transaction. */
     MAY_CHANGE_SCHEMA,
-    /** Every statement is SHOW, SET or LOCK, none of which takes the transaction's snapshot. */
+    /** Every statement is SHOW, SET, RESET or LOCK, which take no snapshot. */
     TAKES_NO_SNAPSHOT
   }
 

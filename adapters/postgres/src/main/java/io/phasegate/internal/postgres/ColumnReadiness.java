@@ -28,7 +28,7 @@ final class ColumnReadiness {
   static final Duration LEASE_DURATION = Duration.ofMillis(500);
 
   /** The copy of phasegate.column_changes that every role can read. */
-  private static final String PUBLISHED_CHANGES =
+  static final String PUBLISHED_CHANGES =
       """
       (SELECT changes.* FROM pg_proc, json_to_recordset(split_part(prosrc, '''', 2)::json)
           changes(format text, version integer, start_epoch bigint, stage text)

@@ -89,18 +89,21 @@ final class HiddenColumnNames {
         if (!mayHaveDroppedColumns(build, change)) {
           continue;
         }
-        if (!ColumnReadiness.canReadChanges(connection)) {
-          return false;
-        }
+        boolean canReadChanges = ColumnReadiness.canReadChanges(connection);
         if (change.getVersion() > table.getLiveVersions(0)) {
-          return true;
+          return canReadChanges;
         }
         try (ResultSet row =
             connection.execSQLQuery(
-                "SELECT 1 FROM phasegate.column_changes WHERE format = %s AND version = %d AND stage <> 'CONTRACTED'"
-                    .formatted(SqlNames.quoteLiteral(build.getKey()), change.getVersion()))) {
+                "SELECT 1 FROM %s stored WHERE format = %s AND version = %d AND stage <> 'CONTRACTED'"
+                    .formatted(
+                        canReadChanges
+                            ? "phasegate.column_changes"
+                            : ColumnReadiness.PUBLISHED_CHANGES,
+                        SqlNames.quoteLiteral(build.getKey()),
+                        change.getVersion()))) {
           if (row.next()) {
-            return true;
+            return canReadChanges;
           }
         }
         contractedAttempts.add(new Attempt(build.getKey(), change.getStartEpoch()));

@@ -94,15 +94,17 @@ final class PositionalInserts {
           adaptStatement(nested.sql(), nested.tokens(), index, false);
         }
       } else {
+        // In a block, the target of SELECT INTO is a variable.
+        copies.recordSelectInto(sql, tokens, versions.keySet());
         adaptStatement(sql, tokens, index, hasCurrentNames && !setsVersions);
       }
     }
   }
 
-  /** No query may precede SET TRANSACTION in its transaction. */
+  /** A query takes the transaction's snapshot, which must follow SET TRANSACTION and LOCK. */
   private boolean forbidsQueries(List<Token> tokens) {
     return connection.getTransactionState() != TransactionState.IDLE
-        && hasSetting(tokens, TRANSACTION_SETTINGS);
+        && (hasSetting(tokens, TRANSACTION_SETTINGS) || tokens.get(0).text().equals("LOCK"));
   }
 
   private static boolean hasSetting(List<Token> tokens, Set<String> names) {

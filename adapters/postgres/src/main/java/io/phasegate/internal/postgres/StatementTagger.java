@@ -14,14 +14,14 @@ import java.util.function.IntFunction;
 
 /** Puts the version comment into an application's SQL, and classifies its statements. */
 final class StatementTagger {
+  private static final Set<String> SNAPSHOTLESS_COMMANDS = Set.of("SHOW", "SET", "RESET", "LOCK");
+
   private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
 
   /** An asterisk before one of these is not a multiplication. */
   private static final Set<String> COLUMN_LIST_ENDS = Set.of("", ",", "FROM", ")");
 
   /** With CREATE INDEX, these can fail for a table whose deferred triggers are pending. */
-  private static final Set<String> SNAPSHOTLESS_COMMANDS = Set.of("SHOW", "SET", "LOCK");
-
   private static final Set<String> SCHEMA_COMMANDS =
       Set.of("ALTER", "DROP", "CLUSTER", "REINDEX", "DO");
 

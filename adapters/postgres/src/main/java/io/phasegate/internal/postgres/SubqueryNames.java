@@ -140,7 +140,7 @@ record SubqueryNames(String sql, List<Token> tokens, List<Reference> references)
   private boolean isOperand(int index) {
     String next = getText(tokens, index + 1) + getText(tokens, index + 2);
     return OPERAND_STARTS.contains(getText(tokens, index - 1))
-        && !next.matches("[(.'].*|=>|:=")
+        && !next.matches("(E?'|[(.]|WITH|VARYING|PRECISION).*|=>|:=")
         && !getText(tokens, index - 2).matches("IS|EXTRACT|OVER|XML.*|AS|\\.");
   }
 

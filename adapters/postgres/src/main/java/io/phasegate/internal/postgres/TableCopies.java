@@ -30,12 +30,8 @@ final class TableCopies {
                         || reference.schema().equals(SqlTableRules.getSchema(format))));
   }
 
-  /** Does nothing unless {@code tokens} are those of a CREATE TABLE or a SELECT INTO. */
+  /** Does nothing unless {@code tokens} are those of a CREATE TABLE. */
   void recordCreation(String sql, List<Token> tokens, Set<String> formats) {
-    if (getText(tokens, 0).equals("SELECT")) {
-      recordSelectInto(sql, tokens, formats);
-      return;
-    }
     int index = 0;
     while (index < tokens.size() && !getText(tokens, index).equals("CREATE")) {
       index++;
@@ -48,12 +44,12 @@ final class TableCopies {
       return;
     }
     Reference copy = TableReferences.readReference(sql, tokens, nameIndex);
+    int queryIndex = findKeyword(tokens, copy.lastIndex() + 1, "AS") + 1;
+    queryIndex += getText(tokens, queryIndex).equals("(") ? 1 : 0;
     Optional<Reference> original = Optional.empty();
     for (index = copy.lastIndex() + 2; index + 1 < tokens.size() && original.isEmpty(); index++) {
       String previous = getText(tokens, index - 1);
-      boolean startsQuery =
-          previous.equals("AS")
-              || (previous.equals("(") && getText(tokens, index - 2).equals("AS"));
+      boolean startsQuery = index == queryIndex;
       if ((getText(tokens, index).equals("LIKE") && Set.of("(", ",").contains(previous))
           || (getText(tokens, index).equals("TABLE") && startsQuery)) {
         original = Optional.of(TableReferences.readReference(sql, tokens, index + 1));
@@ -65,11 +61,13 @@ final class TableCopies {
     setOriginal(copy, original.filter(unused -> !mayDenoteFormat(copy, formats)));
   }
 
-  private void recordSelectInto(String sql, List<Token> tokens, Set<String> formats) {
-    int index = skipAsterisk(tokens, 0);
-    if (!getText(tokens, index).equals("INTO")) {
+  /** Does nothing unless {@code tokens} are those of a SELECT INTO. */
+  void recordSelectInto(String sql, List<Token> tokens, Set<String> formats) {
+    if (!getText(tokens, 0).equals("SELECT")) {
       return;
     }
+    int index = findKeyword(tokens, 0, "INTO");
+    boolean selectsAllColumns = index == skipAsterisk(tokens, 0);
     do {
       index++;
     } while (MODIFIERS.contains(getText(tokens, index)) || getText(tokens, index).equals("TABLE"));
@@ -77,9 +75,18 @@ final class TableCopies {
       Reference copy = TableReferences.readReference(sql, tokens, index);
       setOriginal(
           copy,
-          findExpandedTable(sql, tokens, 0, copy.lastIndex() + 1)
+          findExpandedTable(sql, tokens, 0, selectsAllColumns ? copy.lastIndex() + 1 : -1)
               .filter(table -> mayDenoteFormat(table, formats) && !mayDenoteFormat(copy, formats)));
     }
+  }
+
+  /** Returns the index of the next {@code keyword} outside brackets, or else the token count. */
+  private static int findKeyword(List<Token> tokens, int firstIndex, String keyword) {
+    int index = firstIndex;
+    while (index < tokens.size() && !getText(tokens, index).equals(keyword)) {
+      index = SqlLexer.skipGroup(tokens, index);
+    }
+    return index;
   }
 
   /** Returns the index after a select list of {@code *} or {@code name.*}, or else -1. */
@@ -95,12 +102,13 @@ final class TableCopies {
       return Optional.empty();
     }
     Reference table = TableReferences.readReference(sql, tokens, fromIndex + 1);
-    String qualifier = getText(tokens, selectIndex + 1);
+    String qualifier = SqlLexer.readName(sql, tokens.get(selectIndex + 1));
     int aliasIndex =
         table.lastIndex() + (getText(tokens, table.lastIndex() + 1).equals("AS") ? 2 : 1);
     return qualifier.equals("*")
-            || qualifier.equals(getText(tokens, table.lastIndex()))
-            || qualifier.equals(getText(tokens, aliasIndex))
+            || qualifier.equals(table.table())
+            || (aliasIndex < tokens.size()
+                && qualifier.equals(SqlLexer.readName(sql, tokens.get(aliasIndex))))
         ? Optional.of(table)
         : Optional.empty();
   }

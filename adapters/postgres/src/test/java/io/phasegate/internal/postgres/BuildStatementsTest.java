@@ -17,6 +17,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.core.BaseConnection;
 
@@ -282,6 +284,10 @@ class BuildStatementsTest extends SqlTableFixture {
         SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO items SELECT * FROM source
         CREATE TEMP TABLE staged AS SELECT s.* FROM items, source s | INSERT INTO staged VALUES (1, NULL, 'Ann') | INSERT INTO items TABLE staged
         SELECT * INTO TEMP staged FROM items | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE r AS WITH a AS (SELECT * FROM items) SELECT id, brand FROM a; INSERT INTO r VALUES (1, 'Ann'); INSERT INTO items (id, brand) TABLE r
+        CREATE TEMP TABLE r AS SELECT "s".* FROM items "i", sellers "s"; INSERT INTO r VALUES (1, 'Ann'); INSERT INTO items (id, brand) TABLE r
+        SELECT * INTO TEMP r FROM items | DROP TABLE r | SELECT id, brand INTO TEMP r FROM items; INSERT INTO r VALUES (1, 'Ann'); INSERT INTO items (id, brand) TABLE r
+        DO $$ DECLARE sellers record; BEGIN PERFORM 1; SELECT * INTO sellers FROM items; END $$ | DO $$ BEGIN INSERT INTO sellers VALUES (2, 'Bob'); END $$ | INSERT INTO items TABLE source
         SET phasegate.versions = 'items=1'; INSERT INTO items VALUES (1, 'a', 'Ann')
         DO $$ DECLARE r items%ROWTYPE; BEGIN r.id := 1; r.brand := 'Ann'; INSERT INTO items VALUES (r.*); END $$
         DO $$ DECLARE n int := 1; BEGIN INSERT INTO items SELECT * FROM source JOIN (SELECT) s ON true WHERE id = n; END $$
@@ -293,6 +299,31 @@ class BuildStatementsTest extends SqlTableFixture {
           assertThat(executeSql("DELETE FROM items RETURNING (id, brand, color)"))
               .containsExactly("(1,Ann,)");
         });
+  }
+
+  @Test
+  void takesNoSnapshotBeforeLockInSameString() throws Exception {
+    dropTitle();
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      connection.setAutoCommit(false);
+      TestDatabase.executeSql(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      String sql =
+          adaptSql(
+              connection, 2, "LOCK sellers; INSERT INTO sellers SELECT max(id) + 1 FROM sellers");
+      executeSql("INSERT INTO sellers VALUES (7)");
+      TestDatabase.executeSql(connection, sql);
+      connection.commit();
+    }
+    assertThat(executeSql("SELECT max(id) FROM sellers")).containsExactly("8");
+  }
+
+  @Test
+  @ExpectedToFail(value = "that copy is not recognized", withExceptions = AssertionError.class)
+  void insertsByPositionIntoCopyWithFurtherColumn() throws Exception {
+    assertColorIsInserted(
+        "CREATE TEMP TABLE staged AS SELECT *, 0 line FROM items",
+        "INSERT INTO staged VALUES (1, NULL, 'red')",
+        "INSERT INTO items (id, color) SELECT id, color FROM staged");
   }
 
   @Test
@@ -489,15 +520,35 @@ class BuildStatementsTest extends SqlTableFixture {
         .containsExactly("1");
   }
 
-  @Test
-  void runsSubqueryOnColumnThatIsAddedAgainAfterContract() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"SUPERUSER", "NOSUPERUSER"})
+  void runsSubqueryOnColumnThatIsAddedAgainAfterContract(String attribute) throws Exception {
+    String role = "reader_" + attribute;
     executeSql("ALTER TABLE sellers ADD title text");
     renameTitle();
     contractOldestVersion();
     adoptState();
     executeSql("ALTER TABLE items ADD title text DEFAULT 'new'");
+    executeSql(
+        "CREATE ROLE %1$s; GRANT USAGE ON SCHEMA public TO %1$s; GRANT SELECT ON items, sellers TO %1$s; ALTER ROLE %1$s %2$s"
+            .formatted(role, attribute));
     assertThat(
-            runAs(2, "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE title = 'new')"))
+            runAs(
+                2,
+                "SET ROLE " + role,
+                "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE title = 'new')"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void runsSubqueryWithLiteralWhoseTypeHasNameOfDroppedColumn() throws Exception {
+    executeSql("ALTER TABLE items ADD timestamp date; ALTER TABLE sellers ADD timestamp date");
+    applyChange(columns -> columns.renameColumn("timestamp", "created"));
+    adoptState();
+    assertThat(
+            runAs(
+                2,
+                "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE now() > timestamp with time zone 'epoch')"))
         .containsExactly("1");
   }
 
@@ -548,6 +599,18 @@ class BuildStatementsTest extends SqlTableFixture {
                 1,
                 "SELECT name FROM (TABLE sellers) s WHERE EXISTS (SELECT FROM items WHERE brand = name)"))
         .containsExactly("Ann");
+  }
+
+  @Test
+  @ExpectedToFail(value = "SET can change the names", withExceptions = AssertionError.class)
+  void refusesCapturedNameAfterSettingInSameString() throws Exception {
+    renameTitle();
+    assertThatThrownBy(
+            () ->
+                runAs(
+                    1,
+                    "SET a.b = 1; DELETE FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = name)"))
+        .hasMessageContaining("qualify the name");
   }
 
   @Test

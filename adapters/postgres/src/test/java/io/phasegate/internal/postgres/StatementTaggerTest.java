@@ -57,7 +57,7 @@ class StatementTaggerTest {
   @Test
   void recognizesStringThatTakesNoSnapshot() throws SQLException {
     assertThat(
-            StatementTagger.tagStatements("SET a.b = 1; SHOW a.b; LOCK items", "", true)
+            StatementTagger.tagStatements("SET a.b = 1; SHOW a.b; RESET a.b; LOCK items", "", true)
                 .properties())
         .contains(Property.TAKES_NO_SNAPSHOT);
     assertThat(StatementTagger.tagStatements("SHOW a.b; TABLE items", "", true).properties())
