@@ -9,3 +9,5 @@ A model read it from the code; the test reproduces it.
 **Cost.** An entry that only the first peer ever receives keeps an idle group scanning, as a busy one does, until it is rewritten or expires.
 
 **Test.** `RedisCacheTest.repairsMissedEntryThatReachesSecondPeerAfterAPass`.
+
+**Rejected by reasoning,** for the entry that a restart loses after 32 other keys of its slot: failing the read instead of missing. Nothing repairs a missed delete, so a deleted key would fail until its next write.

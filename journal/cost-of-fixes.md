@@ -33,3 +33,4 @@ The ranges overlap in every row. By medians, a request in the window takes about
 With a round trip of 0.5 ms, the ratios of both commits overlap. That two runs of 40cfb2e9 did not end within the limit, and none of 4c93bd3d was cut off that early, is unexplained.
 
 Not measured: the lease of a PostgreSQL primary, the repair and the key history of Redis servers, written notations, the merge of long lists, snapshot verification, the other PostgreSQL statements, and every fix after 1aa370c1.
+Of those, the check after each query behind a pooler adds a round trip, and a scan of PostgreSQL in key order takes two transactions for each page.

@@ -31,6 +31,7 @@ Not run: the retention of a recovered PostgreSQL table's follow-ups, `HISTORY_EX
 
 - An application's pool with a multi-host URL that lacks `targetServerType=primary` keeps reconnecting to a former primary that is first.
 - An `INSERT` without a column list that is prepared in an open transaction, before a separate `LOCK TABLE` runs, may take the snapshot first. Its `EXPLAIN` may wait for a lock without the query timeout.
+- The Redis repair never removes an entry whose delete one server missed, so such copies accumulate.
 - Writers of one hot row win in random order (7 s at most with 16 processes), and writes in an application's transaction take no reservation.
 - A named job does not scan again after a restore or an asynchronous failover. Its record count includes the done rows again after each `quarantine retry`.
 - A `@Cacheable` loader that calls another cached method of the same row can store a replaced value, if the two keys are in different cache groups.

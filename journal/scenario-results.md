@@ -96,6 +96,8 @@ One run each, with seed 1. None had a violation or an application error.
 | `cache-overload` | Idle | **Fails:** a contract passed that timeout, and the switches took 4.8 to 7.5 s |
 | `stale-sender` | Idle | **Fails:** the p99 ratio is 7.4, against 1.2 |
 
+`barrier-latency-19700` ran on the following fixes, on an idle machine. It again made no step in its first minute, at a load average of 90, and was stopped.
+
 **The misses of `slow-machines`.** Its limit dates from a checker that did not count a miss after any cache fault. The strict checker counts them all.
 A copy with a tenth of the data, traffic and memory, and no change, compared the two commits:
 
