@@ -34,3 +34,6 @@ refuse the revert to the right key, which is the only way to read those fields a
 **Cost.** `addVersion` converts 72 more samples in a direction with a list of objects. A residual in such a list names the keys.
 
 **Test.** `ListKeyTest`.
+
+**Open, a regression of that refusal.** An independent tester (a model) showed the refused record with an unchanged key (`replaced-elements-make-row-unreadable`). The refusal stays, because it loses nothing,
+and without it a changed key silently loses the fields of every record. `readsReleasedListWhoseElementsAllNameTheOnesThatTheyReplaced` is expected to fail.

@@ -162,6 +162,18 @@ class ListKeyTest {
   }
 
   @Test
+  @ExpectedToFail("that record has the bytes of one whose build has changed its key")
+  void readsReleasedListWhoseElementsAllNameTheOnesThatTheyReplaced() {
+    Upgrade<OldCart, Cart> upgrade = createUpgrade("sku", line -> null);
+    OldCart edited =
+        new OldCart(
+            mapElements(CART.lines(), line -> new OldLine("new-" + line.sku(), line.sku(), 1)));
+    Envelope stored = Upgrade.toReleasedForm(upgrade.writeThenEdit(CART, edited));
+
+    assertThat(upgrade.newBuild().decode(stored).lines()).hasSameSizeAs(CART.lines());
+  }
+
+  @Test
   void readsReleasedListWhoseElementsMentionDeletedAndPresentOnes() {
     Upgrade<OldCart, Cart> upgrade = createUpgrade("sku", line -> null);
     for (String mention : Arrays.asList(null, "bulb")) {

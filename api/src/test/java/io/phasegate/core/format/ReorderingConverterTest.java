@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A converter that sorts undoes no edit, and moves no field to another element. */
 class ReorderingConverterTest {
@@ -75,6 +76,18 @@ class ReorderingConverterTest {
       assertThat(orderEnds.apply(upgrade.readAfterEdit(new Range(30, 20), edited)))
           .isEqualTo(edited);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the hidden end replaces it", withExceptions = AssertionError.class)
+  void keepsEditThatReversesTheOrderOfTwoSwappedFields() {
+    record Range(int from, int to) {}
+    UnaryOperator<Range> orderEnds =
+        range -> new Range(Math.min(range.from(), range.to()), Math.max(range.from(), range.to()));
+    Upgrade<Range, Range> upgrade = Upgrade.of(Range.class, Range.class, old -> old, orderEnds);
+
+    assertThat(orderEnds.apply(upgrade.readAfterEdit(new Range(100, 20), new Range(20, 5))))
+        .isEqualTo(new Range(5, 20));
   }
 
   @Test
