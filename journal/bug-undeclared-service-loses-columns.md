@@ -27,3 +27,5 @@ before a statement outside a transaction, once for each epoch and each new name 
 A function whose text names the column holds the contract by itself.
 
 An independent tester (a model) showed that the pause outlived the rollback of the only change that dropped a column. It now ends then (`SqlTableChangeTest.endsPauseOfUndeclaredServiceWhenDroppingChangeIsRolledBack`).
+
+**Open.** An independent tester (a model) showed the idle service that names only a partition on the real system (`idle-partition-reader-loses-column`). It has no test, and no fix was tried.
