@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.phasegate</groupId>
     <artifactId>phasegate-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../pom.xml</relativePath>
   </parent>
   <artifactId>phasegate-cli</artifactId>
@@ -18,8 +18,9 @@
     </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-harness-runner</artifactId>
+      <artifactId>phasegate-harness-servers</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
@@ -38,7 +39,11 @@
     <dependency>
       <groupId>com.zaxxer</groupId>
       <artifactId>HikariCP</artifactId>
-      <version>6.3.3</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -55,7 +60,7 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
-    <!-- Builds the release jars before the scenario tests run. -->
+    <!-- Builds the release jars before ReleaseCommandsTest runs. -->
     <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-example-marketplace</artifactId>
@@ -126,13 +131,26 @@
         <configuration>
           <!-- One JVM per 8 cores, and at least one. -->
           <forkCount>0.125C</forkCount>
-          <!-- Replaces the default, which excludes the nested classes of SmallScenarioShard. -->
-          <excludes>
-            <exclude/>
-          </excludes>
         </configuration>
       </plugin>
-      <!-- bin/phasegate reads the class path from this file. -->
+      <!-- The tests of testing/harness/cli run commands with CommandResult. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/CommandResult.class</include>
+                <include>**/ServerAssumptions.class</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- Writes the product's class path to target/classpath.txt. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
       </plugin>
@@ -146,23 +164,9 @@
         <plugins>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.8.0</version>
             <configuration>
               <finalName>phasegate-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <tarLongFileMode>posix</tarLongFileMode>
-              <descriptors>
-                <descriptor>src/assembly/archive.xml</descriptor>
-              </descriptors>
             </configuration>
-            <executions>
-              <execution>
-                <phase>package</phase>
-                <goals>
-                  <goal>single</goal>
-                </goals>
-              </execution>
-            </executions>
           </plugin>
         </plugins>
       </build>

@@ -109,3 +109,13 @@ In the first flood of the next run, it went from under 2 ms to between 3.9 and 8
 
 The nine nodes together compiled for about as long as the stale process, which shares their machine. In the last flood, the paced reads of its connection were 8% of a cache node's samples.
 Refusing synthetic requests at a node's start might remove the nodes' half. That was not tried.
+
+## Pacing a healthy backlog
+
+With Adopt limited to 500 ms, `overload` still failed on 12 shared cores, with a switch delay of 5.9 s. Its Fence stages took 2.4 s, and status
+reported a table node as unreachable. Each sender had up to 16,384 requests in its socket when the fence arrived. `StaleRequestPacer` took them for a
+stale process and read 3,333 a second, and the sender's link check waited behind them. Accepted requests now earn up to 32,768 tokens, which expire after
+3 s without one, so a process that resumes after a pause is paced as before.
+
+A local profile of that overload had the table's I/O threads spend about 30% of their time on stack traces, although `PhasegateException` has none: the first
+dependent stage of a failed future wraps it in a `CompletionException`. Another 15% was in `PendingBytes`, mostly formatting the refusal's message. Both are removed; the gain was not measured alone.

@@ -271,7 +271,7 @@ removed the backfill's budget after 40 s.
 | Busiest application machine | 67%, 1.2 GiB | 49%, 1.2 GiB | 67%, 1.2 GiB | 82%, 1.2 GiB |
 | Busiest coordinator machine | 32% of 2 cores, 0.8 GiB | 30% of 2, 0.8 GiB | 21% of 2, 0.8 GiB | 40% of 8, 1.4 GiB |
 | Stale writes accepted; length of the pause | 0 of 16,543; 11 min | 0 of 10,028; 8 min | 0 of 16,348; 12 min | Not reached |
-| Report | [JSON](reports/scale-105.json) | [JSON](reports/scale-30.json) | [JSON](reports/scale-100.json) | [JSON](reports/full-scale.json) |
+| Report | [JSON](reports/scale-105.json) | [JSON](reports/scale-30.json) | [JSON](reports/scale-100.json) | [JSON](reports/scale-1000-failed.json) |
 
 ![Conversion rate by the number of table cores](reports/scaling.svg)
 

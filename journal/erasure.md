@@ -79,8 +79,33 @@ together with the parts of an unedited split name, and "Mary", "Smith" became "M
 The cost is linear but high. It is probably the merge of each trial, which has conflicts by construction; no profile was taken. A write after the
 switch pays it too, because its simulated rollback must know the record's size.
 
+## Refinements
+
+Old code changed 19 dollars to 25, and the hidden 1999 cents stayed. They even returned with the 19. Trials of single edits covered only 0 and constants, because no trial predicts
+the merge after another edit. But one fact does: if `down` computes the source from that field **alone**, restoring the field undoes every edit of the source.
+
+`FieldEffects` finds such fields on samples, once for each format. That excludes the earlier counterexamples, in which a flag, a start time or a paid amount also affects the source.
+A trial of two conversions then confirms it on the record, since a branch on a text, such as `type`, is invisible in samples. The residual has the source's digest, and old code removes the
+field with any other value. The same analysis finds a renamed object or list, which then follows the rules of one that keeps its path.
+
+- **Failed attempt.** A list whose first element is the source passed for a refinement, and an edit erased all its other elements. One of the [ordinary histories](declared-rules.md) found it. The field must be a scalar.
+- **Accepted.** If only a particular text selects another branch, and old code overwrites the source and sets that text in one write, the digits are erased although the merge would keep them.
+  A value without further digits is lost by the same write.
+- **Rejected by reasoning.** Marking the source as edited without removing the field stops the return, but keeps the bytes.
+
+The merges in the trials were 90% of a put. A refinement needs none, and neither does an object that alone determines its source: one conversion shows that restoring it brings the source back.
+CPU time of a put by the new build, the fastest of 12 rounds on a busy shared machine. These are only indications:
+
+| Residual | Release 0.3.0 | With refinements | Also without the object's merge | Bytes, before and after |
+|---|---|---|---|---|
+| A date and a street | 149 us | 81 us | 36 to 42 us | 402, 370 |
+| A street in each of 1,000 elements | 128 ms | Not measured | 23 to 24 ms | 207,562, unchanged |
+| Cents in each of 1,000 elements | | | | 54,853, 121,673 |
+
+The first such put of a process also pays for the analysis: 190 to 270 ms for the first row, against 140. An earlier measurement of release 0.3.0 gave 387 us and 157 ms.
+
 ## Not covered
 
-Further digits of a number that is overwritten, such as by 0, which no rule can tell from an edit; sources without a text, number, time or UUID, whose
-move no count would show; renamed lists and objects; and parts of an opaque value or of a list that is stored whole, which old code cannot decode.
+A field that determines its source only together with others; sources without a text, number, time or UUID, whose move no count would show; and parts of an opaque value
+or of a list that is stored whole, which old code cannot decode. Blanking the visible parts of an opaque value before storing it would change what a merge function gets as `previous`.
 They stay until a merge or a purge.

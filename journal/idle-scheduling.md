@@ -53,3 +53,68 @@ Single runs of a shortened `marketplace` with idle scheduling, G1, a pre-touched
 Their web processes used 5.6 to 6.1 cores each time. The nodes' options are therefore unchanged.
 
 It was [deleted](paired-budget.md) later.
+
+## The default of a dedicated worker
+
+Background threads with normal priority were the second cause of `marketplace`'s time: the run-queue wait of the cache's I/O threads correlated 0.91 with its p99.
+Prototypes on 6 cores, with fixed budgets that alternated every 3 s in one cluster (local figures; p99 in ms):
+
+| Variant | Rows/s | Cache read | Cache write | Table write |
+|---|---|---|---|---|
+| No backfill | 0 | 3.7 | 6.0 | 17.0 |
+| Normal threads | 305,000 | 14.7 | 25.3 | 49.2 |
+| A yield every 50 us | 303,000 | 11.2 | 19.1 | 40.8 |
+| The whole worker process idle | 218,000 | 6.7 | 9.7 | 19.3 |
+| Another run: no backfill; only the converter threads idle | 0; 233,000 | 3.5; 7.7 | 5.6; 11.8 | 14.0; 22.8 |
+
+| Rejected | Reason |
+|---|---|
+| The whole process idle | On saturated cores its session blocked the switch for over 45 s, against 0.4 s |
+| The nodes' background threads idle | p99 about 5% lower, and a preempted thread delays the node's safepoints |
+| Nice 10 with yields | Little better than yields alone |
+
+So the converter threads and the optimizing compiler of a dedicated worker are idle, and every converter yields. The earlier objection, starvation, is met without
+leaving the policy: the pool has a second set of normal threads. It uses the idle ones from when a whole core is idle, until idle cores and the worker's own use add up to under half a core. A batch in progress
+then changes threads within 8 records. A yield on a saturated machine can cost a whole time slice, so a thread that waited then runs for at least a quarter of that wait.
+
+One background thread on two cores (local), with four busy loops for 5 s: 27,000 units of work a second as an idle thread; 98 in the second in which the loops began; then 3,600 to 5,600 as a normal thread; and
+idle again at 28,000, 2 s after they ended.
+
+## Why an unthrottled worker left cores idle
+
+On 32 cores with full traffic, 12 idle converter threads used 4 cores while 7 more were idle. Wrong guesses: a serial stage of the pipeline, and the worker's safepoints. With no traffic the same pipeline used 10.5 of 12 cores.
+`schedstat` showed that the threads were always runnable. Requests wake on every core, and preempt an idle thread as if its core were free, so **each thread gets about the mean idle share of one core.**
+
+One cluster on 12 cores (local), with traffic that took 5, converted 4 million rows unthrottled with a new worker each time. Cores after the first 4 s:
+
+| Converter threads | Running | Waiting | Idle | The table's Raft threads, waiting | Conversion, s |
+|---|---|---|---|---|---|
+| 5 idle | 2.3 | 2.7 | 3.7 | 0.2 | 15.9 |
+| 12 idle | 3.1 | 8.4 | 2.0 | 0.4 | 15.7 |
+| 5 normal, with yields | 3.7 | 1.0 | 2.3 | 1.6 | 10.2 |
+
+Normal threads are faster, but make requests wait eight times as long. So the thread count now means processors: the pool measures its idle threads' share, and runs up to three times as many, at most one for each processor.
+The 12 threads gained a third in running time and nothing overall, because a cold worker's compiler threads are idle too, and its first compilations took 4.5 s in place of 2.5. The gain is therefore expected only in a longer conversion.
+Pinning threads to cores, and a warm-up before the first lease, were not tried.
+
+## Idle threads must still yield
+
+The yields make 27,000 time slices a second, and looked unnecessary for a thread that any other preempts. That guess was wrong. A model in C on 12 cores (local, one run): 20 threads pass each request through four hops
+of 100 us and use 6 cores, while four background threads change their mode every 250 ms.
+
+| Background threads | Their cores | p50, p90 and p99, ms |
+|---|---|---|
+| None | 0 | 0.57, 0.97, 2.0 |
+| Idle | 2.3 | 0.64, 2.2, **6.0** |
+| Idle, and a yield every 50 us | 1.8 | 0.55, 0.88, 1.8 |
+| Idle, and a short sleep every 250 us; every 1 ms | 1.8; 2.1 | 0.54, 0.86, 1.7; 0.55, 0.90, 1.7 |
+| Normal, and a yield every 50 us | 3.8 | 0.95, 3.4, 9.9 |
+| Normal, and a short sleep every 250 us | 2.8 | 0.79, 3.0, 11.7 |
+
+With 10 busier request threads the yields had the lowest p99, so they stay. The table also suggests that the remaining harm comes from the normal threads that a conversion keeps busy: the nodes' bulk threads, and the worker's I/O and collector.
+
+## Not on a machine with little other work
+
+With no traffic on 32 cores, `conversion-rate` fell from 1.15-1.24 to 0.94-0.99 million rows/s between 0391dde3 and b73ee407. Its 16 converter threads used 8 cores while 18 were idle.
+The collector is not the cause: its pauses were 7% of a local run. The likely cause is that Linux wakes an idle thread on a core that already runs one, because it takes that core for free.
+So the policy now applies only while other processes use at least a quarter of the machine. **Neither that cause nor the gain was measured.**

@@ -8,18 +8,12 @@ Independent testers (models) and the authors of fixes noted these from the code,
 - If `up` clamps or sorts, old code's edit between two values that it maps to one is invisible.
 - With a sorting `up`, new code reads no unknown Protobuf fields of the moved elements. If the list key is a message, an update can lose them.
 - If `up` sorts a keyed list and new code has written another order, an old build's edit gives an order that neither wrote.
-- Above 256 overridden elements, `ConflictSearch` checks its guess on one pseudo-random split, so it can blame an element for its neighbor's conflict.
-- A put that overrides a field in each of 3,000 list elements takes about 20 s.
-- A written notation stays in `phasegate_residuals` after the contract, and counts against no limit: 1.4 MB for a payload of 0.4 MB.
+- A written notation counts against no limit: 1.4 MB for a payload of 0.4 MB.
 
 ## Built-in stores
 
-- If only some table shards are recovered and the queue is restored afterwards, an intact shard still knows the messages as settled, so the lost steps do not run.
-- If the queue is restored first and the table relays its outbox before its own restore, follow-ups may be duplicated.
-- A second full restore of one backup gets the term count of the first. A process that survives both ignores the new link checks, and a surviving relay returns cached evidence.
-- A full restore to other addresses, while the original cache still runs, keeps a replaced address if the new node of that ID has not started yet.
+- If a built-in cache outlives two restores of one backup, a replica that restarts can get a lower start number than it had.
 - A former cache node that keeps running stays a member with the same instance name, so a crash of its replacement would not exclude that node.
-- If all peers restart with a moved node's successor while its former process is paused, they do not know of that process.
 - After a queue node's clock was ahead, the queue's time stays ahead, so the downtime of a later restart of all its replicas does not count towards delays.
 - A cache replacement that completed an empty copy with other waiting replacements, and is not restarted after `cache replace` has refused one of them, can join as the last one while empty.
 - If a handler catches a step's refusal and then throws for another reason, that delivery uses no attempt.
@@ -35,7 +29,7 @@ Not run: the retention of a recovered PostgreSQL table's follow-ups, `HISTORY_EX
 - An `INSERT` without a column list that is prepared in an open transaction, before a separate `LOCK TABLE` runs, may take the snapshot first. Its `EXPLAIN` may wait for a lock without the query timeout.
 - The Redis repair never removes an entry whose delete one server missed, so such copies accumulate.
 - Writers of one hot row win in random order (7 s at most with 16 processes), and writes in an application's transaction take no reservation.
-- A named job does not scan again after a restore or an asynchronous failover. Its record count includes the done rows again after each `quarantine retry`.
+- A named job's record count includes the done rows again after each `quarantine retry`.
 - Seen once: a named job kept a quarantined record after its row was deleted. `PassRegistry` skips named jobs when it releases such records.
 - A `@Cacheable` loader that calls another cached method of the same row can store a replaced value, if the two keys are in different cache groups.
 - A Spring Boot application without a web server exits when its own threads end, although it has `@QueueListener` methods.
@@ -45,3 +39,36 @@ Not run: the retention of a recovered PostgreSQL table's follow-ups, `HISTORY_EX
 
 - An operator's `pause` or a restore of the coordinator replaces the pause reason of an undeclared service.
 - Seen once: an upgraded application that starts beside a running cluster of 0.2.0, against the upgrade steps, upgrades the PostgreSQL schema. The coordinator then fails.
+
+## From the testers of 0.4.0
+
+None was run.
+
+- Column changes: three live versions, `search_path` tenants, restricted roles, `COPY`, prepared statements with stream parameters, and publications with row filters or column lists.
+- The merge: Protobuf, opaque codecs, `withMerge` and corrected converters under the new erasure. 88 of the compared records of 0.3.0, in three schemas with masked or derived fields, read differently. Of nine that were inspected, two are ambiguous and the others corrections.
+- A number or text that `up` ignores only in the record at hand counts as derived, so hidden digits may undo its edit.
+- A composite Spring cache key has the full name of its record or enum, so a build that moves that class evicts no entry of the other build.
+- One store's termination of waiting commits may leave the other store on the former primary. Named jobs through a failover behind PgBouncer.
+- With 15 small scenarios at once, one failed in two of three runs. Neither its name nor its message was captured.
+
+## From the testers of replica moves, the sequencer and the PostgreSQL queue
+
+None was run.
+
+- Moves: most combinations of stage, role and fault on real processes (two runs had 21 faults), `trust-disk` on moved shards, large snapshots, five replicas, full disks, a spare that is killed during its replacement, P6 while a partitioned node is drained,
+  and data of 0.1.0 or 0.2.0. A restored coordinator can still undo a reassignment that only replicas' logs have, if each node that had it in its map is evicted or emptied.
+- Cache: a combined set skips the erasures of the set that it replaces. A refused set whose announcement a minority's entry already includes. A sequencer that is displaced from its slots, `cache replace` during a range, and relays.
+- PostgreSQL: a repeated message ID while only the queue has resumed after a failover. Restores, and a built-in table with a PostgreSQL queue.
+- Barrier: partitions within a step, spaced link checks in a large fleet, and P7 on real processes.
+
+## From the testers of rolling upgrades, certificates and key changes
+
+Six checked histories of upgrades, and of moves with a fault in every stage, had 1.2 million operations and no violation. None of these leads was run.
+
+- Upgrades: a gated PostgreSQL migration under load, since version 2 has none. Partial restores across a finalization. `evict` or a finalization while a spare and a returned node share an ID.
+- Moves: reuse of a drained node's address, and completely full disks. **A possible loss:** a restored coordinator can undo a reassignment that only the replicas' logs know, if every node that stored it is evicted or emptied.
+- Certificates: Helm, and a rotation at different times on each machine.
+- A flood of 200 kB reads is probably admitted by the size of its requests, and refused only after each response is encoded. It was seen at a load average of 150 to 230, where small reads and writes did no harm.
+- Cache: evicted contended keys, and shared writer versions on Redis.
+- PostgreSQL: a recorded payload reader of mapped columns that a contract drops. A key change with a renamed sequence, a restore or a child table's change. Nothing terminates 128 stalled writers of the outbox.
+- Redis primaries: TLS, relays, own SQL, Spring, several table shards, clock jumps and two Phasegate builds. A busy machine seals a healthy primary after 300 ms. Seven recorded runs with 186 faults had no stale read.

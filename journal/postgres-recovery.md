@@ -51,7 +51,8 @@ cases of `PostgresQueueRestoreTest` fail. These alternatives were reasoned, not 
 | Use `insertion_index` as the sequence | It needs no lock, but the watermark needs a bound on uncommitted indexes, and 0.1.0's sequences overlap them |
 | Make such messages dead letters | A restart during a leader change counts as a restore, and would stop the whole backlog |
 
-A message of 0.1.0 has no sequence, and nothing links it to a lost delivery. Only those become dead letters, each when it is due.
+A message of 0.1.0 has no sequence, and nothing links it to a lost delivery. At first they became dead letters unasked. The queue now stays suspended until an operator
+chooses that or their delivery, which is right if the table was restored to the same time. The poll refuses, not the resumption: each failed resumption begins another generation.
 
 **A crash starts a generation.** A snapshot from after the last heartbeat has the same files as a crash at that time, so its revisions and
 outbox sequences repeated, and later follow-ups would vanish as duplicates. Only a clean stop now keeps the generation: a later run serves only after

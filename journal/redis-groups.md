@@ -14,7 +14,7 @@ The largest run had nine servers and 250,000 keys. Nothing was measured near 2 T
 
 ## Primaries with replicas, and Redis Cluster
 
-Both stay refused. With a primary A and its replica B:
+Both were refused at first; [redis-failover.md](redis-failover.md) has the later design for primaries. With a primary A and its replica B:
 
 1. A holds a row's entry. Reader R has a connection to A.
 2. A partition separates A and R from everything else, and B is promoted. A failover counts as a restart, so B gets a fence and drops its entries.

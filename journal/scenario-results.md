@@ -67,7 +67,7 @@ One run each, unchanged, with seed 1. None had a quiet machine. The first four h
 | `paused-process`, `rollback`, `chained-changes`, `partitions`, `random-faults` | Passed |
 | `membership-churn` | **Fails** with 118,100 errors. Its 10 cores were saturated from the first deployment on |
 | `postgres-redis` | No violation or error. **Fails:** 19,664 stale writes, against at least 50,000 |
-| `redis-groups` | **Fails** with 8 timeouts, which led to [a fix](bug-cache-backlog-after-step.md), and too few stale writes |
+| `redis-groups` | **Fails** with 8 timeouts, which led to [a fix](bugs/cache-backlog-after-step.md), and too few stale writes |
 | `release-week` | No violation or error. **Fails:** a revert took 2.4 s, against 1 |
 
 ## Runs of d338818d
@@ -78,7 +78,7 @@ One run each, unchanged, with seed 1.
 |---|---|---|
 | `membership-churn` | Idle | Passed with no error. It uses about 22 cores, which explains the failure on 10 |
 | `redis-groups` | Idle | Passed; 0 of 59,668 stale writes accepted |
-| `barrier-latency-19700` | Idle | **Stopped** 60 s into its first change, which had not advanced. The load average was over 60, sessions timed out and reconnected, and the leader ran out of file descriptors. Their polls then [overloaded the table](bug-outage-polls-overload-table.md) |
+| `barrier-latency-19700` | Idle | **Stopped** 60 s into its first change, which had not advanced. The load average was over 60, sessions timed out and reconnected, and the leader ran out of file descriptors. Their polls then [overloaded the table](bugs/outage-polls-overload-table.md) |
 | `rollback`, `chained-changes` | 8 cores, with a shared disk | Passed |
 | `old-backlog` | The same | No violation or error. **Fails:** the adaptive budget converted 19.6 of 30 million messages in the 15 minutes that the scenario allows |
 

@@ -54,6 +54,10 @@ Server CPU for each transaction, by pgbench on the same machine. The fenced vari
 Both changes are within the noise. The check also reads the heartbeat and the server's settings in every commit, which is what refuses a restored or
 former primary.
 
+With prepared statements and the library's pipelined commit, a backend on a busy machine used 222 and 249 µs for the baseline, 375 and 456 µs without a cache, and 455 and 597 µs for a cached table. Its profile is flat.
+The wrapper's medians on that machine were 60 to 73% above the baseline for a cached table at 0.5 ms, and 24 to 29% without a cache. At 1.5 ms the cached table's extra time hardly grew, so it contains no further round trip.
+The server is thus about a seventh of the 2.2 ms. The rest was not divided; the invalidation passes between threads and runs a Lua script, where the baseline sends a `DEL`.
+
 ## Partitioned tables are not cached
 
 No row trigger fires when a partition is dropped or detached, so its rows would stay cached. That was first listed as a limit, which is no fix.

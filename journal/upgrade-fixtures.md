@@ -38,3 +38,13 @@ Three comparisons with 0.1.0 were run once, and are not tests:
 | 500 generated JSON types and 41 Protobuf types | Each accepted type has its old fingerprint. 866 envelopes written by 0.1.0 read and convert to the same values. 64 types are refused now or were then; 0.1.0 had completed a history for 2 of them. |
 | The old tutorial, as source and as classes, on twelve nodes upgraded at MIGRATED | The same output |
 | Three Redis servers that keep running through the upgrade | Entries stay readable, and are replaced, invalidated and converted |
+
+## Release 0.3.0
+
+The same three archives exist for bd97487d. The first `postgres` run failed: `MIGRATED` was `MIGRATING`. That release records the change time
+of a file to tell a directory from its copy, so every extracted node counted as restored, and the test opened a backup instead of an upgrade.
+The generator now leaves that record out.
+
+The second run stalled. The writer had announced itself in `announced_sessions` after its coordinator stopped, and the new leader read that row only
+after the test's `evict`, because the restored dump first needs a recovery. A process that is heard after its eviction blocks changes again, as it must.
+The dump now has no rows of unlogged tables.

@@ -1,16 +1,8 @@
-# The switch delay with 19,700 sessions. The leader has a socket for each, and this is about the most
-# that a limit of 20,000 open files allows.
-extends: [barrier-latency.yaml]
-
-variables:
-  changeCount: 30
-
-# Each session takes two ephemeral ports, of which one network namespace has 28,232.
-topology:
-  network: namespaces
+# As barrier-latency-19000.yaml, with 19,700 sessions. The leader needs a limit of 21,000 open files.
+extends: [barrier-latency-19000.yaml]
 
 fleet:
-  web: {processes: 10, sessionsPerProcess: 1970, sendingSessionsPerProcess: 21}
+  web: {sessionsPerProcess: 1970}
 
 expectedMinimums:
   sessionCount: 19700

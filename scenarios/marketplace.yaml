@@ -1,6 +1,8 @@
 # One release changes a table row, a cache entry and a message, at peak traffic.
 extends: [common/marketplace-cluster.yaml]
 benchmark: true
+# Each status visits every session, so more frequent polls add to the measured load.
+statusInterval: 100ms
 
 variables:
   bulkThreads: 12
@@ -10,6 +12,26 @@ variables:
   cacheWritesPerSecond: 25000
   tableWritesPerSecond: 5000
   messagesPerSecond: 700
+  oldRelease: v1
+  changeRelease: v1-v2
+  newRelease: v2
+  newVersion: 2
+  bulkOptions: [-Xmx3g]
+  preparation:
+    - load: {release: $oldRelease, threads: $bulkThreads, jvmOptions: $bulkOptions}
+  redeployment:
+    - deploy: {release: $oldRelease, batchSize: 1}
+  announcement:
+    - start: {formats: $formats, version: $newVersion}
+  rollout:
+    - deploy: {release: $changeRelease, batchSize: 1}
+  # common/paired-windows.yaml replaces this.
+  conversionLoop:
+    - sleep: 100ms
+  contraction:
+    - contract: {formats: $formats}
+  verification:
+    - verify: {release: $newRelease, threads: $bulkThreads, sampleInterval: 1000, checksums: true, jvmOptions: $bulkOptions}
 
 topology:
   table: {shards: 6, jvmOptions: [-Xmx2g]}
@@ -44,24 +66,25 @@ fleet:
     jvmOptions: [-Xmx1500m]
 
 timeline:
-  - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx3g]}
-  - deploy: {release: v1}
+  - repeat: {count: 1, actions: $preparation}
+  - deploy: {release: $oldRelease}
   - sleep: $windowDuration
   - stage: baseline
   - sleep: $baselineDuration
+  - stage: redeployment
+  - repeat: {count: 1, actions: $redeployment}
   - stage: change
-  - start: {formats: $formats, version: 2}
-  - deploy: {release: v1-v2, batchSize: 1}
+  - repeat: {count: 1, actions: $announcement}
+  - repeat: {count: 1, actions: $rollout}
   - during:
       actions: [waitForPhase: {formats: $formats, phase: migrated, timeout: 30m}]
-      loop: [pairedWindow: {formats: $formats}]
-  - contract: {formats: $formats}
+      loop: $conversionLoop
+  - repeat: {count: 1, actions: $contraction}
   - waitForPhase: {formats: $formats, phase: stable}
   - sleep: $windowDuration
   - stage: verification
   - stop: applications
-  - drain: {release: v2, concurrency: 4096, jvmOptions: [-Xmx3g]}
-  - verify: {release: v2, threads: $bulkThreads, jvmOptions: [-Xmx3g]}
+  - repeat: {count: 1, actions: $verification}
 
 expectedMinimums:
   sessionCount: 2100

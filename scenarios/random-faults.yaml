@@ -6,6 +6,8 @@ jvmOptions: [-XX:+UseG1GC, -XX:TieredStopAtLevel=1, -XX:ActiveProcessorCount=4, 
 variables:
   formats: [listing, order]
   rollbackCount: 3
+  movedNodes: [table, queue]
+  drainedNodes: ["any:table", "any:queue"]
   faults:
     - choose:
         - - kill: [any:coordinator, any:stores, any:applications]
@@ -34,13 +36,27 @@ variables:
           - sleep: 2s
           - kill: previous
           - restart: {targets: previous, disk: old}
+        # The moves back to the node continue during the next faults.
+        - - drainNodes: $drainedNodes
+          - sleepAtMost: 2s
+          - choose:
+              - [kill: [any:coordinator, any:stores], sleepAtMost: 2s, restart: {targets: previous}]
+              - [pause: [leader, "any:table", "any:queue"], sleepAtMost: 7s, resume: previous]
+          - addNodes: $movedNodes
+        - - kill: $drainedNodes
+          - waitForRepair: previous
+          - restart: {targets: previous}
     - sleep: 1s
 
 topology:
   network: namespaces
   sessionTimeout: 5s
+  repairDelay: 5s
+  table: {addedNodes: 1}
+  queue: {addedNodes: 1}
 
 timeline:
+  - addNodes: $movedNodes
   - load: {release: v2, threads: $bulkThreads}
   - deploy: {release: v2-v3}
   - stage: change

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.phasegate</groupId>
     <artifactId>phasegate-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>phasegate-spring-boot-starter</artifactId>
@@ -53,6 +53,19 @@
       <groupId>org.springframework.boot</groupId>
       <artifactId>spring-boot-actuator</artifactId>
       <optional>true</optional>
+    </dependency>
+    <!-- Spring Boot 4 has the health indicators here. -->
+    <dependency>
+      <groupId>org.springframework.boot</groupId>
+      <artifactId>spring-boot-health</artifactId>
+      <version>4.2.0</version>
+      <optional>true</optional>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.springframework</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.phasegate</groupId>
     <artifactId>phasegate-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>phasegate-store-driver</artifactId>
@@ -15,6 +15,10 @@
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-rpc</artifactId>

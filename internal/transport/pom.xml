@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.phasegate</groupId>
     <artifactId>phasegate-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>phasegate-rpc</artifactId>
@@ -98,6 +98,32 @@
                   <rawString>true</rawString>
                 </relocation>
               </relocations>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- Every build writes the jar anew. With the time of its newest input, an unchanged jar causes no recompilation of other modules. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>restore-jar-time</id>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <touch>
+                  <last>
+                    <sort>
+                      <date/>
+                      <fileset dir="." includes="target/classes/**/*.class"/>
+                    </sort>
+                  </last>
+                  <mergemapper to="${project.build.directory}/${project.build.finalName}.jar"/>
+                </touch>
+              </target>
             </configuration>
           </execution>
         </executions>

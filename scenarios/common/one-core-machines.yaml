@@ -5,7 +5,53 @@ extends: [marketplace-cluster.yaml]
 
 variables:
   bulkOptions: [-Xmx1500m, -Xmn512m]
+  bulkThreads: 1
+  rolloutBatchSize: $applicationMachineCount # Each machine replaces one process at a time.
   pauseDuration: 10m
+  baselineDuration: 30s
+  adaptiveConversion:
+    - sleep: 60s
+  cpuStarvedNode: table-4
+  slowDiskNode: table-8
+  killedInstances: [queue-2, relay-2, web-1, worker-2, converter-2]
+  lostNodes: [table-2, table-6, cache-1]
+  finalRelease: v2-v3
+  throttling:
+    - throttle: {formats: $formats, unthrottled: true}
+  # Nodes are slow, and the queue is rolled back and upgraded again.
+  conversionFaults:
+    - slowDown: {targets: $cpuStarvedNode, fault: cpu, duration: 10s}
+    - slowDown: {targets: $slowDiskNode, fault: disk, duration: 10s}
+    - slowDown: {targets: [queue-1, cache-2, relay-3], fault: delay, duration: 10s}
+    - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
+    - rollback: {formats: [order]}
+    - waitForPhase: {formats: [order], phase: rolled_back, timeout: 5m}
+    - start: {formats: [order], version: 2}
+    - throttle: {formats: [order], unthrottled: true}
+  failover: []
+  # Lossy, with a partition, a coordinator failover and lost machines.
+  secondChange:
+    - stop: [web, worker, converter]
+    - deploy: {release: v2-v3, targets: [worker, converter]}
+    - deploy: {release: v2-v3, targets: web}
+    - partition: {from: "zone:c", to: all}
+    - sleep: 10s
+    - start: {formats: [order], version: 3}
+    - throttle: {formats: [order], recordsPerSecond: 1000} # The backfill must outlast the faults.
+    - sleep: 20s
+    - expectPhase: {formats: [order], phase: pending}
+    - heal: {}
+    - waitForPhase: {formats: [order], phase: migrating}
+    - kill: $killedInstances
+    - waitForMachineLoss: $lostNodes
+    - evict: previous
+    - expectPhase: {formats: [order], phase: migrating}
+    - throttle: {formats: [order], unthrottled: true}
+    - kill: coordinator-1 # The preferred leader.
+    - restart: {targets: previous}
+    - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
+    - contract: {formats: [order]}
+    - waitForPhase: {formats: [order], phase: stable}
 
 jvmOptions: [-XX:+UseSerialGC]
 
@@ -53,65 +99,36 @@ fleet:
 
 # Inject the partition, its end and the loss of machines when host 0 prints that it waits for them.
 timeline:
-  - load: {release: v1, threads: 1, jvmOptions: $bulkOptions}
+  - load: {release: v1, threads: $bulkThreads, jvmOptions: $bulkOptions}
   - deploy: {release: v1, targets: [paused, last, worker]}
   - pause: paused
   - deploy: {release: v1, targets: [web, converter]}
   - stage: baseline
-  - sleep: 30s
+  - sleep: $baselineDuration
 
-  # The first change: all data. Each machine replaces one process at a time, under load.
+  # The first change: all data. The rollout runs under load.
   - stage: change
   - start: {formats: $formats, version: 2}
-  - deploy: {release: v1-v2, targets: [worker, web, converter], batchSize: $applicationMachineCount}
+  - deploy: {release: v1-v2, targets: [worker, web, converter], batchSize: $rolloutBatchSize}
   - sleep: 5s
   - stop: last
   - waitForPhase: {formats: $formats, phase: migrating}
-  - sleep: 60s # Under the adaptive budget.
+  - repeat: {count: 1, actions: $adaptiveConversion} # Under the adaptive budget.
 
-  # The rest is unthrottled. Meanwhile nodes are slow, and the queue is rolled back and upgraded again.
   - stage: verification
-  - throttle: {formats: $formats, unthrottled: true}
-  - slowDown: {targets: table-4, fault: cpu, duration: 10s}
-  - slowDown: {targets: table-8, fault: disk, duration: 10s}
-  - slowDown: {targets: [queue-1, cache-2, relay-3], fault: delay, duration: 10s}
-  - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
-  - rollback: {formats: [order]}
-  - waitForPhase: {formats: [order], phase: rolled_back, timeout: 5m}
-  - start: {formats: [order], version: 2}
-  - throttle: {formats: [order], unthrottled: true}
+  - repeat: {count: 1, actions: $throttling}
+  - repeat: {count: 1, actions: $conversionFaults}
   - waitForPhase: {formats: $formats, phase: migrated, timeout: 20m}
+  - repeat: {count: 1, actions: $failover}
   - contract: {formats: $formats}
   - waitForPhase: {formats: $formats, phase: stable}
-
-  # The second change: lossy, with a partition, a coordinator failover and lost machines.
-  - stop: [web, worker, converter]
-  - deploy: {release: v2-v3, targets: [worker, converter]}
-  - deploy: {release: v2-v3, targets: web}
-  - partition: {from: "zone:c", to: all}
-  - sleep: 10s
-  - start: {formats: [order], version: 3}
-  - throttle: {formats: [order], recordsPerSecond: 1000} # The backfill must outlast the faults.
-  - sleep: 20s
-  - expectPhase: {formats: [order], phase: pending}
-  - heal: {}
-  - waitForPhase: {formats: [order], phase: migrating}
-  - kill: [queue-2, relay-2, web-1, worker-2, converter-2]
-  - waitForMachineLoss: [table-2, table-6, cache-1]
-  - evict: previous
-  - expectPhase: {formats: [order], phase: migrating}
-  - throttle: {formats: [order], unthrottled: true}
-  - kill: coordinator-1 # The preferred leader.
-  - restart: {targets: previous}
-  - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
-  - contract: {formats: [order]}
-  - waitForPhase: {formats: [order], phase: stable}
+  - repeat: {count: 1, actions: $secondChange}
   - waitForPause: {targets: paused, duration: $pauseDuration}
   - startStaleWrites: paused
   - resume: paused
   - sleep: 20s
   - stop: applications
-  - verify: {release: v2-v3, threads: 1, sampleInterval: 1000, checksums: true, jvmOptions: $bulkOptions}
+  - verify: {release: $finalRelease, threads: $bulkThreads, sampleInterval: 1000, checksums: true, jvmOptions: $bulkOptions}
 
 expectedMinimums:
   staleWriteAttemptCount: 1000

@@ -1,4 +1,4 @@
-extends: [../marketplace.yaml, ../common/two-cores.yaml]
+extends: [../marketplace.yaml, ../common/paired-windows.yaml, ../common/two-cores.yaml]
 benchmark: false
 
 variables:
@@ -6,6 +6,9 @@ variables:
   tableWritesPerSecond: 20
   windowDuration: 2s
   baselineDuration: 2s
+  verification:
+    - drain: {release: $newRelease, concurrency: 4096, jvmOptions: $bulkOptions}
+    - verify: {release: $newRelease, threads: $bulkThreads, jvmOptions: $bulkOptions}
 
 topology:
   table: {jvmOptions: []}

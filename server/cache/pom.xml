@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.phasegate</groupId>
     <artifactId>phasegate-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>phasegate-store-cache</artifactId>
@@ -30,6 +30,18 @@
     <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-simulator-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-redis</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-harness-servers</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.phasegate</groupId>
     <artifactId>phasegate-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>phasegate-store-replicated</artifactId>
@@ -29,10 +29,6 @@
     <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

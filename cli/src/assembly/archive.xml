@@ -3,50 +3,7 @@
   <formats>
     <format>tar.gz</format>
   </formats>
-  <fileSets>
-    <fileSet>
-      <directory>${project.basedir}/../bin</directory>
-      <outputDirectory>bin</outputDirectory>
-      <fileMode>0755</fileMode>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/..</directory>
-      <outputDirectory/>
-      <includes>
-        <include>*.md</include>
-        <include>docs/**</include>
-        <include>scenarios/**</include>
-        <include>examples/monitoring/**</include>
-        <include>examples/kubernetes/**</include>
-        <include>deploy/**</include>
-        <!-- The docs link to these. -->
-        <include>journal/**</include>
-        <include>*/*/src/main/protobuf/phasegate/**</include>
-        <include>spi/src/main/java/io/phasegate/core/store/**</include>
-        <include>examples/*/src/**</include>
-        <include>examples/spring-shop/**</include>
-        <include>examples/marketplace/target/releases/*.jar</include>
-      </includes>
-      <excludes>
-        <exclude>examples/spring-shop/deploy</exclude>
-        <exclude>examples/spring-shop/target/**</exclude>
-      </excludes>
-    </fileSet>
-  </fileSets>
-  <files>
-    <file>
-      <source>${project.basedir}/../server/node/src/main/resources/io/phasegate/internal/node/jvm.options</source>
-      <outputDirectory>lib</outputDirectory>
-    </file>
-    <file>
-      <source>${project.basedir}/../examples/spring-shop/deploy</source>
-      <outputDirectory>examples/spring-shop</outputDirectory>
-      <fileMode>0755</fileMode>
-    </file>
-  </files>
-  <dependencySets>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-    </dependencySet>
-  </dependencySets>
+  <componentDescriptors>
+    <componentDescriptor>src/assembly/product.xml</componentDescriptor>
+  </componentDescriptors>
 </assembly>

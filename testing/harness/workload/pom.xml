@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.phasegate</groupId>
     <artifactId>phasegate-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>phasegate-harness-workload</artifactId>
@@ -20,6 +20,10 @@
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-rng-sampling</artifactId>
       <version>1.7</version>
+    </dependency>
+    <dependency>
+      <groupId>com.zaxxer</groupId>
+      <artifactId>HikariCP</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -4,11 +4,16 @@
   <parent>
     <groupId>io.phasegate</groupId>
     <artifactId>phasegate-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
     <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>phasegate-simulator-cluster</artifactId>
   <description>Deterministic simulation of a whole cluster.</description>
+
+  <properties>
+    <!-- SafeguardTest runs each copy of the code too briefly to repay optimized compilation. -->
+    <test.jvm.options>-Xmx1500m -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -Dorg.slf4j.simpleLogger.defaultLogLevel=off</test.jvm.options>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -43,16 +48,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- SafeguardTest runs each copy of the code too briefly to repay optimized compilation. -->
-          <argLine>-Xmx1500m -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -Dorg.slf4j.simpleLogger.defaultLogLevel=off</argLine>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

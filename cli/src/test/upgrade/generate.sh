@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: generate.sh CHECKOUT FIXTURE
-# Writes one archive of UpgradeTest with the nodes and client in CHECKOUT, which has release 0.1.0 or 0.2.0.
+# Writes one archive of UpgradeTest with the nodes and client in CHECKOUT, which has an earlier release.
+# The poms of release 0.3.0 say 0.2.0, so change their version first.
 # FIXTURE is `stopped` or `killed` for the built-in stores, or `postgres`. Run as root, or as a user
 # who may run PostgreSQL.
 set -euo pipefail
@@ -103,11 +104,14 @@ stop_nodes.sh $signal
 files=(cluster.yaml revisions.txt data)
 if [[ $fixture == postgres ]]; then
   # The lines that start with a backslash are commands of psql, which the test does not use.
-  pg_dump --inserts -h $host -p 7590 -U phasegate postgres | grep -v '^\\' >dump.sql
+  # An announcement in the dump could be read after the test has evicted its session.
+  pg_dump --inserts --no-unlogged-table-data -h $host -p 7590 -U phasegate postgres | grep -v '^\\' >dump.sql
   run_sql "COPY (SELECT now()) TO STDOUT" >dump-time.txt
   files+=(dump.sql dump-time.txt)
 fi
 rm data/*.log
 find data -name 'LOG*' -delete
+# With this file, a node would take the extracted directory for a restored backup.
+rm -f data/*/raft/origin/record
 jar --create --no-manifest --file "$archive" "${files[@]}"
 echo "Wrote $archive from $work_directory"

@@ -13,10 +13,6 @@
 {{ .Values.hook.namespaces | default (list .Release.Namespace) | toJson }}
 {{- end }}
 
-{{- define "phasegate.role" -}}
-{{ eq .kind "coordinator" | ternary "coordinator" "node" }}
-{{- end }}
-
 {{- define "phasegate.claimSpec" -}}
 accessModes: [ReadWriteOnce]
 resources: {requests: {storage: {{ quote (get .root.Values .kind).storage }}}}
@@ -27,7 +23,6 @@ storageClassName: {{ quote . }}
 
 {{/* Ends with the list of volumes, so that a caller can append one. */}}
 {{- define "phasegate.podSettings" -}}
-{{- $role := include "phasegate.role" . -}}
 enableServiceLinks: false
 imagePullSecrets: {{ toJson .root.Values.imagePullSecrets }}
 securityContext:
@@ -53,13 +48,13 @@ volumes:
       secretName: {{ quote .root.Values.tlsSecret }}
       items:
         - {key: ca.crt, path: ca.crt}
-        - {key: {{ $role }}.crt, path: {{ $role }}.crt}
-        - {key: {{ $role }}.key, path: {{ $role }}.key}
+        - {key: {{ .kind }}.crt, path: {{ .kind }}.crt}
+        - {key: {{ .kind }}.key, path: {{ .kind }}.key}
 {{- end }}
 
 {{- define "phasegate.containerSettings" -}}
 image: {{ quote .root.Values.image }}
-resources: {{ toJson (get .root.Values .kind).resources }}
+resources: {{ toJson (get .root.Values .kind | default (dict "resources" dict)).resources }}
 {{- with .root.Values.environmentSecret }}
 envFrom:
   - secretRef: {name: {{ quote . }}}
@@ -80,13 +75,20 @@ volumeMounts:
 {{- range $kind := list "coordinator" "table" "queue" "cache" }}
   {{- $values := get $.Values $kind }}
   {{- $nodes := list }}
-  {{- range $index := until (int $values.nodeCount) }}
+  {{- range $index := until (int (add $values.nodeCount ($values.addedNodeCount | default 0))) }}
     {{- $id := printf "%s-%s-%d" $.Release.Name $kind $index }}
     {{- $address := printf "%s.%s:%d" $id (include "phasegate.domain" $) (int $.Values.port) }}
     {{- $nodes = append $nodes (dict "id" $id "address" $address "httpPort" $.Values.httpPort) }}
   {{- end }}
   {{- if or $nodes $values.settings }}
-    {{- $_ := set $file $kind (set (deepCopy $values.settings) "nodes" $nodes) }}
+    {{- $_ := set $file $kind (set (deepCopy $values.settings) "nodes" (slice $nodes 0 (int $values.nodeCount) | default list)) }}
+  {{- end }}
+  {{- $shardsPerNode := get (dict "table" 10 "queue" 5) $kind }}
+  {{- if and $nodes $shardsPerNode (not $values.settings.shards) }}
+    {{- $_ := set (get $file $kind) "shards" (mul $shardsPerNode $values.nodeCount) }}
+  {{- end }}
+  {{- if $values.addedNodeCount }}
+    {{- $_ := set (get $file $kind) "addedNodes" (slice $nodes (int $values.nodeCount)) }}
   {{- end }}
 {{- end }}
 {{- if .Values.hook.enabled }}
@@ -96,4 +98,13 @@ volumeMounts:
     "namespaces" (include "phasegate.hookNamespaces" . | fromJsonArray)) }}
 {{- end }}
 {{- toYaml $file }}
+{{- end }}
+
+{{/* Omits the added nodes, so that a store grows with no restart of a pod. */}}
+{{- define "phasegate.configChecksum" -}}
+{{- $file := include "phasegate.clusterFile" . | fromYaml }}
+{{- range $kind := list "table" "queue" "cache" }}
+  {{- with get $file $kind }}{{ $_ := unset . "addedNodes" }}{{ end }}
+{{- end }}
+{{- toYaml $file | sha256sum }}
 {{- end }}

@@ -16,7 +16,6 @@ spec:
     - {name: https, port: {{ .Values.httpPort }}}
 {{- range $kind := list "coordinator" "table" "queue" "cache" }}
 {{- $context := dict "root" $ "kind" $kind }}
-{{- $role := include "phasegate.role" $context }}
 {{- with (get $.Values $kind).nodeCount | int }}
 ---
 apiVersion: policy/v1
@@ -34,7 +33,7 @@ metadata:
   name: {{ $.Release.Name }}-{{ $kind }}
 spec:
   serviceName: {{ quote $.Release.Name }}
-  replicas: {{ . }}
+  replicas: {{ add . ((get $.Values $kind).addedNodeCount | default 0) }}
   podManagementPolicy: Parallel
   selector:
     matchLabels: {{ include "phasegate.labels" $context }}
@@ -46,7 +45,7 @@ spec:
     metadata:
       labels: {{ include "phasegate.labels" $context }}
       annotations:
-        checksum/config: {{ include "phasegate.clusterFile" $ | sha256sum | quote }}
+        checksum/config: {{ include "phasegate.configChecksum" $ | quote }}
     spec:
       {{- if and $.Values.hook.enabled (eq $kind "coordinator") }}
       serviceAccountName: {{ $.Release.Name }}-coordinator
@@ -72,7 +71,7 @@ spec:
                 - >-
                   curl --silent --show-error --fail-with-body --max-time 4 --noproxy '*'
                   --cacert /etc/phasegate/tls/ca.crt
-                  --cert /etc/phasegate/tls/{{ $role }}.crt --key /etc/phasegate/tls/{{ $role }}.key
+                  --cert /etc/phasegate/tls/{{ $kind }}.crt --key /etc/phasegate/tls/{{ $kind }}.key
                   --connect-to localhost::$POD_NAME.{{ include "phasegate.domain" $ }}:
                   https://localhost:{{ $.Values.httpPort }}/ready
           {{- include "phasegate.containerSettings" $context | nindent 10 }}

@@ -1,16 +1,23 @@
 package io.phasegate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.TextFormat;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.SqlTable;
 import io.phasegate.internal.client.StaticDeclarations;
+import io.phasegate.internal.protocol.ClusterVersions;
+import io.phasegate.protocol.ClusterVersionRange;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BuildJar implements AutoCloseable {
   private static final String FORMATS_ATTRIBUTE = "Phasegate-Formats";
+  private static final String LIBRARY_CLASS_FILE = "io/phasegate/client/Phasegate.class";
 
   private final Path jarFile;
   private final List<Path> libraries;
@@ -57,7 +65,7 @@ final class BuildJar implements AutoCloseable {
     for (Path library : libraries) {
       urls.add(library.toUri().toURL());
     }
-    loader = new URLClassLoader(urls.toArray(URL[]::new), BuildJar.class.getClassLoader());
+    loader = new BuildClassLoader(urls);
     thread.setContextClassLoader(loader);
   }
 
@@ -158,6 +166,28 @@ final class BuildJar implements AutoCloseable {
           .forEach(format -> formats.merge(format.getName(), format, this::mergeDefinitions));
     }
     return formats;
+  }
+
+  /**
+   * Returns the range of the Phasegate library among the application's own jars, or that of this
+   * command if they have none. Throws NOT_ADMITTED for a library that states no range.
+   */
+  ClusterVersionRange readClusterVersions() throws IOException {
+    URL resource = loader.findResource(ClusterVersions.RESOURCE_NAME);
+    if (resource == null) {
+      if (loader.findResource(LIBRARY_CLASS_FILE) != null) {
+        throw new PhasegateException(
+            ErrorCode.NOT_ADMITTED,
+            "jar=%s has a Phasegate library without resource=%s, such as release 0.3.0, which cannot connect; build it with the cluster's release"
+                .formatted(jarFile, ClusterVersions.RESOURCE_NAME));
+      }
+      return ClusterVersions.SUPPORTED;
+    }
+    URLConnection connection = resource.openConnection();
+    connection.setUseCaches(false);
+    try (InputStream input = connection.getInputStream()) {
+      return TextFormat.parse(new String(input.readAllBytes(), UTF_8), ClusterVersionRange.class);
+    }
   }
 
   /** Like {@link #loadFormats}, for the SQL tables. */

@@ -43,6 +43,7 @@ final class BuildOptions {
               .values()
               .forEach(format -> build.addCapabilities(format.getCapability()));
           build.addAllCapabilities(jar.loadSqlTables().values());
+          build.setClusterVersions(jar.readClusterVersions());
         }
         build.setBuild(String.valueOf(file.getFileName()).replaceFirst("\\.jar$", ""));
       }

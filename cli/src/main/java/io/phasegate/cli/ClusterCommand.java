@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.internal.node.ClusterInitializer;
+import io.phasegate.internal.node.FormerCache;
 import io.phasegate.internal.node.LocalNodes;
+import io.phasegate.internal.rpc.tls.CertificateAuthority;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.config.ClusterFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,9 +20,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -55,6 +62,24 @@ final class ClusterCommand {
           "%s %s, with data in %s. Next: phasegate cluster up%n",
           changed ? "Initialized" : "Already initialized", clusterFile, cluster.dataDirectory());
     }
+  }
+
+  @Command(
+      name = "create-certificates",
+      description = {
+        "Writes a new authority, and a certificate and key for each role, to a new directory.",
+        "It changes no cluster. Running processes reload the files of their tlsDirectory."
+      })
+  void createCertificates(
+      @Parameters(paramLabel = "DIRECTORY", description = "The directory to create.")
+          Path outputDirectory)
+      throws IOException {
+    if (Files.exists(outputDirectory)) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "directory=" + outputDirectory + " exists; name a new one");
+    }
+    CertificateAuthority.createCertificates(outputDirectory);
+    spec.commandLine().getOut().println("Created the certificates in " + outputDirectory);
   }
 
   @Command(
@@ -97,10 +122,29 @@ final class ClusterCommand {
         "Lets this host's stopped nodes start with a cluster file that changes the cache or adds a store.",
         "Stop every node of the cluster first, and run it on every host."
       })
-  void reconfigureNodes(@Mixin CommonOptions options) throws IOException {
+  void reconfigureNodes(
+      @Mixin CommonOptions options,
+      @Option(
+              names = "--former-cluster",
+              paramLabel = "FILE",
+              description =
+                  "The previous cluster file, whose credentials retire the removed cache servers.")
+          @Nullable Path formerFile,
+      @Option(
+              names = "--evict-server",
+              paramLabel = "URI",
+              description =
+                  "A removed cache server that no process can reach any more. Repeatable.")
+          @Nullable List<String> evictedServers)
+      throws IOException {
     ClusterConfig cluster = options.loadCluster();
     boolean changed =
-        ClusterInitializer.reconfigureNodes(cluster, new LocalNodes(cluster).getNodes());
+        ClusterInitializer.reconfigureNodes(
+            cluster,
+            new LocalNodes(cluster).getNodes(),
+            new FormerCache(
+                formerFile == null ? null : ClusterFile.load(formerFile),
+                requireNonNullElse(evictedServers, List.of())));
     PrintWriter output = spec.commandLine().getOut();
     if (options.isJson()) {
       output.println(JsonNodeFactory.instance.objectNode().put("changed", changed));

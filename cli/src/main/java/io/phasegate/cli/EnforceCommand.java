@@ -3,7 +3,7 @@ package io.phasegate.cli;
 import com.google.protobuf.util.Structs;
 import com.google.protobuf.util.Values;
 import io.phasegate.internal.membership.AdminClient;
-import io.phasegate.internal.postgres.PostgresTable;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.protocol.FleetState;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
@@ -8,6 +9,7 @@ import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.postgres.PostgresProvider;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.store.driver.SecretReferences;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.netty.NettyTransport;
@@ -58,7 +60,14 @@ final class ExpectedDatabase {
               environment, channels, cluster, /* operator= */ "", COORDINATOR_TIMEOUT)
           .getStatus(/* format= */ "")
           .thenApply(status -> Optional.of(status.getCommittedState()))
-          .exceptionally(error -> Optional.empty())
+          .exceptionally(
+              error -> {
+                PhasegateException failure = PhasegateException.from(error);
+                if (failure.getCode() == ErrorCode.NOT_ADMITTED) {
+                  throw failure;
+                }
+                return Optional.empty();
+              })
           .join();
     }
   }

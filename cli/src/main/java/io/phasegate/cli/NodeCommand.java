@@ -12,20 +12,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "node",
-    description = "Runs one node of the cluster file in the foreground, until it is terminated.",
+    description = {
+      "Runs one node of the cluster file in the foreground, until it is terminated.",
+      "Its subcommands change and list the nodes of the built-in table and queue."
+    },
+    subcommands = {NodeMoveCommand.Add.class, NodeMoveCommand.Drain.class, NodeListCommand.class},
     footer = {"%nExample:", "  phasegate node table-1 --cluster cluster.yaml"})
 final class NodeCommand implements Callable<Integer> {
   @Mixin private CommonOptions options;
 
-  @Parameters(paramLabel = "NODE_ID", description = "The node's id in the cluster file.")
-  private String nodeId;
+  @Spec private CommandSpec spec;
+
+  // Optional for the parser, which would otherwise require it before a subcommand.
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "NODE_ID",
+      description = "The node's id in the cluster file.")
+  private String nodeId = "";
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (nodeId.isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "Missing required parameter: 'NODE_ID'");
+    }
     Logger logger = LoggerFactory.getLogger(NodeCommand.class);
     ClusterConfig cluster = options.loadCluster();
     ClusterNode clusterNode = ClusterNode.getNode(cluster, nodeId);
@@ -41,8 +57,7 @@ final class NodeCommand implements Callable<Integer> {
       logger.info("nodeId={} is ready on address={}", nodeId, clusterNode.config().address());
       pidFile.writeState(PidFile.READY);
       // Holds the lock until the process ends.
-      Thread.currentThread().join();
+      throw node.awaitTermination();
     }
-    return ExitCode.SUCCESS;
   }
 }

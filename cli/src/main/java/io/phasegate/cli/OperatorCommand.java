@@ -12,7 +12,7 @@ import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.membership.ClusterDiscovery;
 import io.phasegate.internal.node.http.AdminJson;
-import io.phasegate.internal.postgres.PostgresTable;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.protocol.ErrorCode;

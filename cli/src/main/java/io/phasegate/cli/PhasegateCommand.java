@@ -1,8 +1,11 @@
 package io.phasegate.cli;
 
+import io.phasegate.internal.cli.SubcommandProvider;
 import io.phasegate.internal.config.Durations;
 import java.time.Duration;
 import java.util.List;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -53,17 +56,18 @@ public final class PhasegateCommand {
           ManifestCommand.class,
           CanDeployCommand.class,
           RecordBuildCommand.class,
+          RecordReaderCommand.class,
           RetireCommand.class,
+          DeclareUnusedCommand.class,
           BaselineCommand.class,
           EnforceCommand.class,
           SqlCommand.class,
           CacheCommand.class,
           ReplicaCommand.class,
           CompletionCommand.class,
-          DemoCommand.class,
           ClusterCommand.class,
+          UpgradeCommand.class,
           NodeCommand.class,
-          ScenarioCommand.class,
           HelpCommand.class);
 
   private PhasegateCommand() {}
@@ -94,7 +98,14 @@ public final class PhasegateCommand {
             .filter(type -> type != HelpCommand.class && type != CompletionCommand.class)
             .filter(type -> type.getAnnotation(Command.class).name().equals(name))
             .toList();
-    return selected.isEmpty() ? SUBCOMMANDS : selected;
+    return selected.isEmpty() ? listAllSubcommands() : selected;
+  }
+
+  private static List<Class<?>> listAllSubcommands() {
+    Stream<Class<?>> providedSubcommands =
+        ServiceLoader.load(SubcommandProvider.class).stream()
+            .flatMap(provider -> provider.get().listSubcommands().stream());
+    return Stream.concat(SUBCOMMANDS.stream(), providedSubcommands).toList();
   }
 
   private static Duration parseDuration(String text) {

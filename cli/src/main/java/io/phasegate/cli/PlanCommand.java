@@ -5,10 +5,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.internal.cli.plan.DryRun;
+import io.phasegate.internal.cli.plan.GenerationScans;
 import io.phasegate.internal.cli.plan.PlanReport;
 import io.phasegate.internal.cli.plan.TableTrial;
 import io.phasegate.internal.membership.AdminClient;
-import io.phasegate.internal.postgres.ColumnChangeReport;
+import io.phasegate.internal.postgres.column.ColumnChangeReport;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,7 +80,7 @@ final class PlanCommand extends OperatorCommand {
       names = "--rate",
       paramLabel = "N",
       converter = Arguments.PositiveIntegerConverter.class,
-      description = "Estimate the duration at N records a second. Default: this run's rate.")
+      description = "Estimate the duration at N records a second. Default: a prediction.")
   private @Nullable Integer recordsPerSecond;
 
   @Override
@@ -98,7 +100,8 @@ final class PlanCommand extends OperatorCommand {
         return planSqlTable(sqlTable);
       }
       Format<?> format = selectFormat(jar.loadFormats());
-      FleetState state = admin.getStatus(formatName).join().getCommittedState();
+      Supplier<FleetState> stateReader =
+          () -> admin.getStatus(formatName).join().getCommittedState();
       DryRun dryRun =
           new DryRun(
               format,
@@ -107,7 +110,10 @@ final class PlanCommand extends OperatorCommand {
               threadCount,
               recordsPerSecond,
               options.getTimeout(DEFAULT_TIMEOUT));
-      PlanReport report = callStores((environment, stores) -> dryRun.createReport(stores, state));
+      PlanReport report =
+          GenerationScans.runInOneGeneration(
+              stateReader,
+              state -> callStores((environment, stores) -> dryRun.createReport(stores, state)));
       printResult(new ObjectMapper().<JsonNode>valueToTree(report), PlanText.formatReport(report));
       return report.failureCount() == 0 ? ExitCode.SUCCESS : ExitCode.FAILURE;
     }

@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
 import io.phasegate.internal.cli.plan.PlanReport;
-import io.phasegate.internal.postgres.ColumnChangeReport;
+import io.phasegate.internal.postgres.column.ColumnChangeReport;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -76,6 +76,14 @@ final class PlanText {
           "expected duration: %s at %,d records/s"
               .formatted(
                   StatusText.formatSeconds(report.expectedSeconds()), report.recordsPerSecond()));
+    }
+    if (report.stagedBytes() > 0) {
+      lines.add(
+          "  of which staging: %s, which can overlap the rollout and the revert window"
+              .formatted(StatusText.formatSeconds(report.stagingSeconds())));
+      lines.add(
+          "disk space until the contract: %,d MB more for each replica, over all shards"
+              .formatted((report.stagedBytes() + 999_999) / 1_000_000));
     }
     return lines;
   }

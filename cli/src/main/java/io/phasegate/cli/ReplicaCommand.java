@@ -7,7 +7,9 @@ import io.phasegate.internal.consensus.protocol.TrustDiskRequest;
 import io.phasegate.internal.consensus.protocol.TrustDiskResponse;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.Transport;
@@ -25,13 +27,27 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "replica",
     description = "Recovers the replicas of the coordinator, the table and the queue.",
-    subcommands = ReplicaCommand.TrustDisk.class)
+    subcommands = {ReplicaCommand.TrustDisk.class, ReplicaCommand.FinishRestore.class})
 final class ReplicaCommand {
   private static final String RISK =
       "Acknowledged writes that only the silent or emptied nodes held will be lost. Empty the data"
           + " directory of each silent node before it starts again.";
 
   private ReplicaCommand() {}
+
+  @Command(
+      name = "finish-restore",
+      description = {
+        "Resumes the restored table or queue shards, although the others were not restored.",
+        "Run it after the last restore. It is not needed once all table and queue shards are restored."
+      },
+      footer = {"%nExample:", "  phasegate replica finish-restore"})
+  static final class FinishRestore extends MutatingCommand {
+    @Override
+    void setAction(AdminCommand.Builder command) {
+      command.setFinishRestore(Empty.getDefaultInstance());
+    }
+  }
 
   @Command(
       name = "trust-disk",
@@ -57,6 +73,12 @@ final class ReplicaCommand {
     @Option(names = "--accept-data-loss", description = "Confirm the risk. Required.")
     private boolean dataLossAccepted;
 
+    @Option(
+        names = "--start-empty",
+        description =
+            "Start the table or queue shards of which no copy remains with no data. Every node of the store must run.")
+    private boolean startsEmpty;
+
     @Override
     public Integer call() {
       ClusterConfig cluster = options.loadCluster();
@@ -78,10 +100,14 @@ final class ReplicaCommand {
           TrustDiskRequest.newBuilder()
               .setOperator(System.getProperty("user.name"))
               .setReason(reason)
+              .setStartsEmpty(startsEmpty)
               .build();
       Duration timeout = options.getTimeout(OperatorCommand.DEFAULT_CALL_TIMEOUT);
       try (Transport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
           RpcChannel channel = transport.openChannel(node.config().address())) {
+        if (startsEmpty) {
+          EmptyStartCheck.checkStore(transport, cluster, nodeId, timeout);
+        }
         printResponse(channel.call(RaftMethods.TRUST_DISK, request, timeout).join());
       }
       return ExitCode.SUCCESS;

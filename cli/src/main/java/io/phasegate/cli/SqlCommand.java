@@ -10,7 +10,6 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.SqlSession;
-import io.phasegate.core.store.SqlSession.Property;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.cache.CacheQuorum;
 import io.phasegate.internal.client.operation.OperationRunner;
@@ -19,7 +18,7 @@ import io.phasegate.internal.client.table.CacheInvalidator;
 import io.phasegate.internal.client.table.RowCommitter;
 import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.postgres.PostgresProvider;
-import io.phasegate.internal.postgres.PostgresTable;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.internal.store.driver.SecretReferences;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
@@ -123,10 +122,10 @@ final class SqlCommand extends OperatorCommand {
     try (Connection delegate =
         PostgresProvider.openConnection(SecretReferences.resolveOptions(config), table)) {
       SqlSession session = table.openSqlSession(delegate, new TreeMap<>(tableVersions));
-      if (session.tagStatements(sql, null).properties().contains(Property.ENDS_TRANSACTION)) {
+      if (session.tagStatements(sql, null).controlsTransaction()) {
         throw new PhasegateException(
             ErrorCode.FAILED_PRECONDITION,
-            "statement=ROLLBACK would end the command's transaction; use --dry-run");
+            "the command has its own transaction, so omit BEGIN and COMMIT; for statement=ROLLBACK, use --dry-run");
       }
       Map<String, String> earlierStamps = table.computeTableStamps().join();
       Connection connection =

@@ -6,11 +6,14 @@ import io.phasegate.internal.protocol.Blocker;
 import io.phasegate.internal.protocol.BuildStatus;
 import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.ChangeStatus;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.Forecast;
 import io.phasegate.internal.protocol.PassStatus;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.QueueStatus;
 import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.internal.protocol.UpgradeStatus;
 import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
@@ -31,12 +34,13 @@ final class StatusText {
   static List<String> formatStatus(FleetStatus status, String selectedFormat) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "epoch %d (complete through %d), %d sessions, leader %s"
+        "epoch %d (complete through %d), %d sessions, leader %s, cluster version %d"
             .formatted(
                 status.getCommittedState().getEpoch(),
                 status.getCompletedEpoch(),
                 status.getSessionCount(),
-                status.getLeaderNodeId()));
+                status.getLeaderNodeId(),
+                status.getCommittedState().getClusterVersion()));
     addSection(
         lines,
         "Unready nodes",
@@ -52,11 +56,16 @@ final class StatusText {
                     "%s shard %d: %s"
                         .formatted(error.getStore(), error.getShard(), error.getMessage()))
             .toList());
+    addSection(lines, "Upgrade of Phasegate", formatUpgrade(status.getUpgrade()));
+    addSection(lines, "Replica moves", PlacementText.formatProgress(status));
     addSection(lines, "Formats", formatVersions(status.getCommittedState(), selectedFormat));
     for (ChangeStatus change : status.getChangesList()) {
       lines.add("");
       lines.add(ChangePhases.describePhase(change.getChange()));
       addIndentedLines(lines, formatProgress(change));
+      if (change.hasForecast()) {
+        addIndentedLines(lines, List.of(formatForecast(change.getForecast())));
+      }
       addIndentedLines(lines, formatBlockers(change.getBlockersList()));
     }
     addSection(lines, "Blocking every advance", formatBlockers(status.getBlockersList()));
@@ -102,6 +111,22 @@ final class StatusText {
                         .formatted(
                             writer.getSessionId(), writer.getEpoch(), writer.getRefusedCount()))
             .toList());
+    return lines;
+  }
+
+  private static List<String> formatUpgrade(UpgradeStatus upgrade) {
+    if (upgrade.getStage() == UpgradeStatus.Stage.FINALIZED) {
+      return List.of();
+    }
+    String summary =
+        upgrade.getStage() == UpgradeStatus.Stage.FINALIZING
+            ? "being finalized"
+            : upgrade.getBlockersCount() > 0
+                ? "not finalized, so a downgrade is possible"
+                : "ready for `phasegate upgrade finalize`, after which no downgrade is possible";
+    List<String> lines = new ArrayList<>();
+    lines.add("to cluster version %d: %s".formatted(upgrade.getTargetVersion(), summary));
+    lines.addAll(formatBlockers(upgrade.getBlockersList()));
     return lines;
   }
 
@@ -182,9 +207,12 @@ final class StatusText {
               status.getBackfill(),
               sumCounts(remainingCounts) - (change.getPhase() == Phase.MIGRATING ? stagedCount : 0),
               sumCounts(recordCounts)));
-      if (!status.getBackfill().getThrottleReason().isEmpty()) {
-        lines.add("throttled: " + status.getBackfill().getThrottleReason());
-      }
+    } else if (status.getBackfill().getRemainingRecordCount() > 0) {
+      long remainingCount = status.getBackfill().getRemainingRecordCount();
+      lines.add(formatBackfill(status.getBackfill(), remainingCount, remainingCount + stagedCount));
+    }
+    if (!status.getBackfill().getThrottleReason().isEmpty()) {
+      lines.add("throttled: " + status.getBackfill().getThrottleReason());
     }
     return lines;
   }
@@ -196,9 +224,21 @@ final class StatusText {
         .formatted(
             totalCount == 0 ? 100 : 100 * (totalCount - remainingCount) / totalCount,
             rate,
-            rate == 0 ? "unknown" : formatSeconds((remainingCount + rate - 1) / rate),
+            formatEta(backfill),
             backfill.getWorkerCount(),
             backfill.getQuarantinedRecordCount());
+  }
+
+  private static String formatEta(BackfillProgress progress) {
+    return progress.hasEtaSeconds() ? formatSeconds(progress.getEtaSeconds()) : "unknown";
+  }
+
+  private static String formatForecast(Forecast forecast) {
+    List<String> waits = new ArrayList<>(forecast.getUncountedWaitsList());
+    if (waits.isEmpty() || forecast.getRemainingSeconds() > 0) {
+      waits.add(0, "about " + formatSeconds(Math.max(1, forecast.getRemainingSeconds())));
+    }
+    return "ends after: " + String.join(", plus ", waits);
   }
 
   private static long sumCounts(Map<Integer, Long> recordCounts) {
@@ -206,13 +246,16 @@ final class StatusText {
   }
 
   private static List<String> formatBuilds(List<BuildStatus> builds) {
-    TextTable table = new TextTable("SERVICE", "BUILD", "SESSIONS", "CODECS");
+    TextTable table = new TextTable("SERVICE", "BUILD", "SESSIONS", "CLUSTER VERSIONS", "CODECS");
     for (BuildStatus status : builds) {
       ServiceBuild build = status.getBuild();
       table.addRow(
           build.getService(),
           build.getBuild(),
           status.getSessionCount(),
+          build.hasClusterVersions()
+              ? ClusterVersions.formatRange(build.getClusterVersions())
+              : "-",
           build.getCapabilitiesList().stream()
               .map(StatusText::formatCapability)
               .collect(Collectors.joining(" ")));
@@ -222,12 +265,19 @@ final class StatusText {
 
   private static String formatPass(PassStatus status) {
     BackfillProgress progress = status.getProgress();
-    return "%s: %s, %,d records, %,d quarantined%s"
+    return "%s: %s, %,d records, %,d quarantined%s%s"
         .formatted(
             RecordPasses.formatKey(status.getPass()),
             status.getFinished() ? "finished" : "unfinished",
             progress.getConvertedRecordCount(),
             progress.getQuarantinedRecordCount(),
+            status.getFinished()
+                ? ""
+                : "; about %,d remain, %,d records/s, ETA %s"
+                    .formatted(
+                        progress.getRemainingRecordCount(),
+                        progress.getRecordsPerSecond(),
+                        formatEta(progress)),
             progress.getThrottleReason().isEmpty() ? "" : "; " + progress.getThrottleReason());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.internal.node.ClusterInitializer;
 import io.phasegate.internal.node.ClusterNode;
+import io.phasegate.internal.node.FormerCache;
 import io.phasegate.rpc.config.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,8 +30,9 @@ class AddedStoreTest {
         file, settings + "queue: {nodes: %s}".formatted(TestCluster.formatNodes("queue", 1)));
     ClusterConfig extended = ClusterFile.load(file);
 
-    ClusterInitializer.reconfigureNodes(extended, earlierNodes);
-    ClusterInitializer.reconfigureNodes(extended, ClusterNode.listNodes(extended));
+    ClusterInitializer.reconfigureNodes(extended, earlierNodes, FormerCache.UNSPECIFIED);
+    ClusterInitializer.reconfigureNodes(
+        extended, ClusterNode.listNodes(extended), FormerCache.UNSPECIFIED);
 
     assertThat(directory.resolve("data/queue-1/raft/log")).isNotEmptyDirectory();
   }

@@ -11,7 +11,7 @@ import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.postgres.PostgresProvider;
-import io.phasegate.internal.postgres.TableMapping;
+import io.phasegate.internal.postgres.table.TableMapping;
 import io.phasegate.internal.redis.RedisProvider;
 import io.phasegate.internal.rpc.config.YamlFiles;
 import io.phasegate.protocol.CacheBinding;

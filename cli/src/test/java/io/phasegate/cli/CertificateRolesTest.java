@@ -25,7 +25,11 @@ import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.internal.rpc.LeaderMethods;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.rpc.tls.CertificateAuthority;
+import io.phasegate.internal.rpc.tls.TlsCredentials;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.internal.store.driver.CacheMethods;
+import io.phasegate.internal.store.driver.QueueMethods;
 import io.phasegate.internal.store.driver.StoreMethods;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
@@ -45,7 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Sends privileged requests to a TLS cluster with the certificate of each role. */
 class CertificateRolesTest {
@@ -83,13 +87,13 @@ class CertificateRolesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"coordinator-1, COORDINATOR", "table-1, NODE", "queue-1, NODE"})
+  @CsvSource({"coordinator-1, COORDINATOR", "table-1, TABLE", "queue-1, QUEUE"})
   void onlyReplicaOfSameRoleVotes(String nodeId, Role replicaRole) {
     PeerMessage vote = PeerMessage.newBuilder().setSenderId("other").setVoteGranted(true).build();
 
     assertOtherRolesDenied(replicaRole, nodeId, DELIVER_RAFT_MESSAGE, vote);
-    assertThatThrownBy(() -> callNode(replicaRole, nodeId, DELIVER_RAFT_MESSAGE, vote))
-        .hasMessageContaining("sender=other");
+    // The replica accepts the call, and then ignores a sender that holds no slot (RestartTest).
+    callNode(replicaRole, nodeId, DELIVER_RAFT_MESSAGE, vote);
   }
 
   @Test
@@ -106,18 +110,71 @@ class CertificateRolesTest {
         .hasMessageContaining("UNKNOWN_FORMAT");
   }
 
-  @Test
-  @ExpectedToFail("The second hop of a forwarded request has only the follower's certificate")
-  void nodeCannotActAsApplicationThroughForwarding() {
+  @ParameterizedTest
+  @CsvSource({
+    "table-1, QUEUE",
+    "table-1, CACHE",
+    "table-1, RELAY",
+    "queue-1, TABLE",
+    "queue-1, CACHE"
+  })
+  void nodeCannotActAsApplicationInAnotherStore(String nodeId, Role role) {
     LeaderForwardRequest request =
         LeaderForwardRequest.newBuilder()
-            .setTargetNodeId("table-1")
+            .setTargetNodeId(nodeId)
             .setMethodId(StoreMethods.SCAN_RECORDS.id())
             .setTimeoutMillis(1000)
             .build();
 
-    assertThatThrownBy(() -> callNode(Role.NODE, "table-1", LeaderMethods.FORWARD, request))
+    assertThatThrownBy(() -> callNode(role, nodeId, LeaderMethods.FORWARD, request))
         .hasMessageContaining("PERMISSION_DENIED");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TABLE", "CACHE", "RELAY"})
+  void nodeOfAnotherStoreCannotEnqueue(Role role) {
+    assertThatThrownBy(
+            () ->
+                callNode(
+                    role,
+                    "queue-1",
+                    withEmptyRequest(QueueMethods.ENQUEUE),
+                    Empty.getDefaultInstance()))
+        .hasMessageContaining("PERMISSION_DENIED");
+  }
+
+  @Test
+  void onlyPeerCopiesRecords() {
+    assertOtherRolesDenied(
+        Role.CACHE,
+        "cache-1",
+        withEmptyRequest(CacheMethods.LIST_KEYS),
+        Empty.getDefaultInstance());
+    assertOtherRolesDenied(
+        Role.TABLE, "table-1", defineMethod(104, "raft.openSnapshot"), Empty.getDefaultInstance());
+    assertOtherRolesDenied(
+        Role.TABLE,
+        "table-1",
+        defineMethod(121, "raft.readAttachment"),
+        Empty.getDefaultInstance());
+  }
+
+  @Test
+  void namesRemedyForCertificatesOfEarlierRelease(@TempDir Path directory) throws IOException {
+    CertificateAuthority.createCertificates(directory);
+    Files.move(directory.resolve("table.crt"), directory.resolve("node.crt"));
+
+    assertThatThrownBy(() -> TlsCredentials.load(directory, Role.TABLE))
+        .hasMessageContainingAll("table.crt", "cluster init", "new tlsDirectory");
+  }
+
+  private static RpcMethod<Empty, Empty> withEmptyRequest(RpcMethod<?, ?> method) {
+    return defineMethod(method.id(), method.name());
+  }
+
+  private static RpcMethod<Empty, Empty> defineMethod(int id, String name) {
+    return new RpcMethod<>(
+        id, name, Empty.parser(), Empty.parser(), Priority.CONTROL, Set.of(Role.values()));
   }
 
   @Test
@@ -140,7 +197,7 @@ class CertificateRolesTest {
                     TestCluster.formatNodes("table", 3)));
     try (TestCluster replicated = new TestCluster(file).startAllNodes();
         NettyTransport application = NettyTransport.create(replicated.config, Role.APPLICATION, 1);
-        NettyTransport node = NettyTransport.create(replicated.config, Role.NODE, 1)) {
+        NettyTransport node = NettyTransport.create(replicated.config, Role.TABLE, 1)) {
       LeaderForwardRequest request =
           LeaderForwardRequest.newBuilder()
               .setTargetNodeId("table-1")

@@ -12,6 +12,7 @@ import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.internal.node.ClusterInitializer;
 import io.phasegate.internal.node.ClusterNode;
+import io.phasegate.internal.node.FormerCache;
 import io.phasegate.protocol.StoreKind;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class ClusterIdentityTest {
@@ -54,7 +54,9 @@ class ClusterIdentityTest {
         assertThatThrownBy(
                 () ->
                     ClusterInitializer.reconfigureNodes(
-                        changed.config, ClusterNode.listNodes(changed.config)))
+                        changed.config,
+                        ClusterNode.listNodes(changed.config),
+                        FormerCache.UNSPECIFIED))
             .hasMessageContaining(expectedMessage);
       }
       assertThat(readNote(createBuilder().cluster(cluster.startAllNodes().config)))
@@ -254,15 +256,46 @@ class ClusterIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The coordinator stores no credentials of a server that the cluster file lacks",
-      withExceptions = AssertionError.class)
   void readsNoFormerCacheThatHasAnotherPassword() throws Exception {
     checkFormerCacheIsNotRead("former", "current");
   }
 
-  @Test
-  void leavesCacheOfOriginalClusterToItWhenCopyStarts() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"stopped", "evicted", "unrecorded"})
+  void reconfiguresOnlyAfterFormerCacheIsAccountedFor(String condition) throws Exception {
+    ServerAssumptions.assumeServersInstalled();
+    try (RedisServer former = new RedisServer(directory.resolve("former"));
+        RedisServer current = new RedisServer(directory.resolve("current"));
+        TestCluster cluster =
+            new TestCluster(writeRedisClusterFile(former, "former")).startAllNodes()) {
+      writeNote(cluster, "stored");
+      cluster.stopNodes();
+      Path formerFile = Files.copy(cluster.clusterFile, directory.resolve("former.yaml"));
+      if (condition.equals("unrecorded")) {
+        Files.delete(directory.resolve("data/coordinator-1/cache-servers"));
+      }
+      try (TestCluster changed = new TestCluster(writeRedisClusterFile(current, ""))) {
+        changed.runCommand("cluster reconfigure").expectExitCode(ExitCode.REFUSED);
+        assertThat(directory.resolve("data/coordinator-1/identity.next.json")).doesNotExist();
+
+        switch (condition) {
+          case "stopped" -> former.kill();
+          case "evicted" ->
+              changed.runSuccessfully(
+                  "cluster reconfigure --evict-server " + former.getUri() + "/0");
+          default -> changed.runSuccessfully("cluster reconfigure --former-cluster " + formerFile);
+        }
+
+        changed.runSuccessfully("cluster reconfigure");
+        assertThat(readNote(createBuilder().cluster(changed.startAllNodes().config)))
+            .isEqualTo("stored");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft/restored", "raft/origin/record"})
+  void leavesCacheOfOriginalClusterToItWhenCopyStarts(String evidenceFile) throws Exception {
     ServerAssumptions.assumeServersInstalled();
     try (RedisServer original = new RedisServer(directory.resolve("original"));
         RedisServer other = new RedisServer(directory.resolve("other"));
@@ -270,7 +303,7 @@ class ClusterIdentityTest {
         Phasegate client = createBuilder().cluster(cluster.config).connect()) {
       client.getCache(NOTE).set("key", new Note("cached")).getOrThrow();
       cluster.stopNodes();
-      Files.createFile(directory.resolve("data/coordinator-1/raft/restored"));
+      Files.writeString(directory.resolve("data/coordinator-1").resolve(evidenceFile), "");
 
       try (TestCluster copy = new TestCluster(writeRedisClusterFile(other, ""))) {
         copy.runSuccessfully("cluster reconfigure");
@@ -294,9 +327,19 @@ class ClusterIdentityTest {
       missed.getTable(NOTE).put("key", new Note("replaced")).getOrThrow();
       TestCluster.waitUntil(() -> cache.lookUpAsync("key").join().cacheHit());
       cluster.stopNodes();
+      Path formerFile = Files.copy(cluster.clusterFile, directory.resolve("former.yaml"));
 
       // The nodes get other ports, so the running process reaches none of them.
       try (TestCluster changed = new TestCluster(writeRedisClusterFile(current, currentPassword))) {
+        if (!formerPassword.equals(currentPassword)) {
+          assertThat(
+                  changed
+                      .runCommand("cluster reconfigure")
+                      .expectExitCode(ExitCode.REFUSED)
+                      .errors())
+              .contains(former.getUri(), "--former-cluster");
+          changed.runSuccessfully("cluster reconfigure --former-cluster " + formerFile);
+        }
         changed.runSuccessfully("cluster reconfigure");
         writeNote(changed.startAllNodes(), "current");
 

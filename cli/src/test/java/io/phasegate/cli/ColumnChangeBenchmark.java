@@ -28,7 +28,6 @@ import java.util.stream.Stream;
  * directory, the row count, and optionally the methods.
  */
 public final class ColumnChangeBenchmark {
-  private static final int THREAD_COUNT = 8;
   private static final int BATCH_ROW_COUNT = 1_000;
   private static final Duration WARM_UP = Duration.ofSeconds(3);
   private static final Duration BASELINE = Duration.ofSeconds(7);
@@ -44,7 +43,10 @@ public final class ColumnChangeBenchmark {
   private enum Method {
     UNLIMITED,
     ADAPTIVE,
-    TUNED_SQL,
+    // With 1, 2 and 8 connections. Compare ADAPTIVE with the fastest that has no higher p99.
+    TUNED_SQL_1,
+    TUNED_SQL_2,
+    TUNED_SQL_8,
     PGROLL
   }
 
@@ -84,7 +86,9 @@ public final class ColumnChangeBenchmark {
       long backfillNanos =
           switch (method) {
             case UNLIMITED, ADAPTIVE -> convertWithApply(method);
-            case TUNED_SQL -> convertWithTunedSql();
+            case TUNED_SQL_1 -> convertWithTunedSql(1);
+            case TUNED_SQL_2 -> convertWithTunedSql(2);
+            case TUNED_SQL_8 -> convertWithTunedSql(8);
             case PGROLL -> convertWithPgrollMethod();
           };
       long totalNanos = System.nanoTime() - startNanos;
@@ -149,7 +153,7 @@ public final class ColumnChangeBenchmark {
   }
 
   /** The trigger keeps concurrent writes correct, and does not fire for the backfill. */
-  private long convertWithTunedSql() throws SQLException {
+  private long convertWithTunedSql(int threadCount) throws SQLException {
     cluster.executeSql(
         """
         ALTER TABLE listings ADD cents bigint;
@@ -160,11 +164,11 @@ public final class ColumnChangeBenchmark {
         """);
     long startNanos = System.nanoTime();
     PriceTraffic.startThreads(
-            THREAD_COUNT,
+            threadCount,
             index ->
                 convertKeyRange(
-                    (long) rowCount * index / THREAD_COUNT,
-                    (long) rowCount * (index + 1) / THREAD_COUNT))
+                    (long) rowCount * index / threadCount,
+                    (long) rowCount * (index + 1) / threadCount))
         .join();
     return finishChange(startNanos);
   }

@@ -10,8 +10,8 @@ import java.io.StringWriter;
 import java.util.stream.Stream;
 
 /** The outcome of one phasegate command that ran in this JVM. */
-record CommandResult(int exitCode, String output, String errors) {
-  static CommandResult runCommand(Object... arguments) {
+public record CommandResult(int exitCode, String output, String errors) {
+  public static CommandResult runCommand(Object... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
     String[] texts = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
@@ -23,7 +23,7 @@ record CommandResult(int exitCode, String output, String errors) {
     return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 
-  CommandResult expectExitCode(int expectedExitCode) {
+  public CommandResult expectExitCode(int expectedExitCode) {
     assertThat(exitCode).as("%s", this).isEqualTo(expectedExitCode);
     return this;
   }

@@ -122,6 +122,7 @@ class DashboardTest {
     try (Phasegate unused = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
       waitForText("#alerts", "1 quarantined", "phasegate quarantine list rating");
       waitForText("#summary", "Quarantined records1");
+      waitForText("#passes", "rating/", "finished");
       waitForText("#deployable", "failed the check");
       cluster.runSuccessfully("start rating --to 2");
       waitForText(".change .current", "MIGRATING");
@@ -159,8 +160,22 @@ class DashboardTest {
     try (Phasegate client = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
       cluster.runSuccessfully("start rating --to 2");
       waitForText(".change .current", "MIGRATED");
-      waitForText(".change", "3 in v1", "3 staged in v2");
+      waitForText(".change", "0 in v1", "3 staged in v2", "Ends after the hold");
       waitForElement(".chart .version-2");
+      browser.executeScript(
+          """
+          getSelection().selectAllChildren(document.querySelector('.change code'));
+          window.firstChart = document.querySelector('.chart').outerHTML;
+          """);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  (Boolean)
+                      browser.executeScript(
+                          "return document.querySelector('.chart').outerHTML !== firstChart"));
+      assertThat(browser.executeScript("return getSelection().toString()"))
+          .isEqualTo("phasegate contract rating --to 2");
 
       Table<Ratings.NumericRating> table = client.getTable(Ratings.NEW_FORMAT);
       waitForOnlyLatency(

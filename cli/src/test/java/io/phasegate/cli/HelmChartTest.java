@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.util.JsonFormat;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.harness.servers.FreePorts;
@@ -70,6 +72,37 @@ class HelmChartTest {
   }
 
   @Test
+  void addedNodesChangeNoExistingPodAndNotTheLayout() throws Exception {
+    List<JsonNode> initial = renderChart();
+    List<JsonNode> grown = renderChart("--set=table.addedNodeCount=2,cache.addedNodeCount=1");
+
+    assertThat(selectKind(grown, "StatefulSet"))
+        .map(set -> set.at("/spec/replicas").asInt())
+        .containsExactlyInAnyOrder(3, 5, 3, 4);
+    assertThat(selectKind(grown, "StatefulSet"))
+        .map(set -> set.at("/spec/template"))
+        .isEqualTo(
+            selectKind(initial, "StatefulSet").stream()
+                .map(set -> set.at("/spec/template"))
+                .toList());
+    StoreConfig table =
+        ClusterFile.load(
+                Files.writeString(directory.resolve("cluster.yaml"), getClusterFile(grown)))
+            .getStore(StoreKind.TABLE);
+    assertThat(table.nodes()).hasSize(3);
+    assertThat(table.shardCount()).isEqualTo(30);
+    assertThat(table.addedNodes())
+        .map(NodeConfig::id)
+        .containsExactly("phasegate-table-3", "phasegate-table-4");
+  }
+
+  @Test
+  void finalizesOnlyTheNamedImage() throws Exception {
+    assertThat(selectKind(renderChart("--set=image=next,finalizeImage=next"), "Job")).hasSize(1);
+    assertThat(selectKind(renderChart("--set=image=later,finalizeImage=next"), "Job")).isEmpty();
+  }
+
+  @Test
   void podsFormClusterThatGatesBuildsAndSurvivesNewAddresses() throws Exception {
     CertificateAuthority.createCertificates(directory.resolve("tls"));
     try (MockApiServer server = new MockApiServer(directory.resolve("account"))) {
@@ -102,6 +135,14 @@ class HelmChartTest {
             .as(pods.readLog("gate"))
             .isEqualTo(ExitCode.REFUSED);
         assertThat(runGate(pods, Ratings.NEW_FORMAT)).as(pods.readLog("gate")).isZero();
+
+        JsonNode finalization =
+            selectKind(renderChart(values, counts, "--set=image=next,finalizeImage=next"), "Job")
+                .get(0);
+        assertThat(pods.startPod("finalize", finalization.at("/spec/template/spec")).waitFor())
+            .as(pods.readLog("finalize"))
+            .isZero();
+        assertThat(pods.readLog("finalize")).contains("No change: the cluster has clusterVersion=");
       }
     }
   }

@@ -11,11 +11,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LauncherCollectorTest {
   @ParameterizedTest
-  @CsvSource({"plan, G1", "cluster, Parallel", "node, G1", "worker, Serial"})
+  @CsvSource({"plan, G1", "cluster, Parallel", "node, Serial", "node, G1", "worker, Serial"})
   void collectorOfJavaOptionsReplacesTheDefault(
       String command, String collector, @TempDir Path home) throws Exception {
     Files.writeString(
-        Files.createDirectory(home.resolve("lib")).resolve("jvm.options"), "-XX:+UseZGC");
+        Files.createDirectory(home.resolve("lib")).resolve("jvm.options"), "-XX:+UseG1GC");
+    Files.writeString(home.resolve("lib/worker-jvm.options"), "-XX:+UseParallelGC");
     Path bin = Files.createDirectory(home.resolve("bin"));
     Path launcher = Files.copy(Path.of("../bin/phasegate"), bin.resolve("phasegate"));
     ProcessBuilder builder =

@@ -123,11 +123,11 @@ final class MockApiServer implements AutoCloseable {
   }
 
   private static SSLContext createTlsContext(Path directory) throws Exception {
-    String key = Files.readString(directory.resolve("node.key")).replaceAll("-----.*", "");
+    String key = Files.readString(directory.resolve("table.key")).replaceAll("-----.*", "");
     Certificate certificate =
         CertificateFactory.getInstance("X.509")
             .generateCertificate(
-                new ByteArrayInputStream(Files.readAllBytes(directory.resolve("node.crt"))));
+                new ByteArrayInputStream(Files.readAllBytes(directory.resolve("table.crt"))));
     KeyStore keys = KeyStore.getInstance("PKCS12");
     keys.load(null, null);
     keys.setKeyEntry(

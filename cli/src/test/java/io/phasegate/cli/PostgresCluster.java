@@ -16,6 +16,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
 
@@ -80,12 +81,12 @@ final class PostgresCluster implements AutoCloseable {
     nodes.runSuccessfully("enforce " + format);
   }
 
-  Path writeManifest(SqlTable table) throws IOException {
+  Path writeManifest(SqlTable... tables) throws IOException {
     ServiceBuild build =
         ServiceBuild.newBuilder()
             .setService("shop")
-            .setBuild("v" + table.getVersion())
-            .addCapabilities(table.getCapability())
+            .setBuild("v" + tables[0].getVersion())
+            .addAllCapabilities(Stream.of(tables).map(SqlTable::getCapability).toList())
             .build();
     return Files.writeString(directory.resolve("build.json"), AdminJson.toJson(build).toString());
   }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The queue's database is restored, and the table's keeps the steps of the lost deliveries. */
 class PostgresQueueRestoreTest {
@@ -146,6 +145,7 @@ class PostgresQueueRestoreTest {
     waitForHeartbeat();
 
     queueServer.restoreBackup(backup);
+    resolveUnsequencedMessages("dead_letter");
     consumeUntil(noneIsDue, ConsumerOptions.DEFAULT, this::insertPaymentRow);
 
     assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(1);
@@ -157,9 +157,6 @@ class PostgresQueueRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing shows which message without a sequence a lost delivery has handled",
-      withExceptions = AssertionError.class)
   void deliversUnhandledMessageOfFirstReleaseAfterRestore() throws Exception {
     queue.enqueue(new Payment(1)).getOrThrow();
     waitForAssignedSequences();
@@ -167,6 +164,7 @@ class PostgresQueueRestoreTest {
     waitForHeartbeat();
 
     queueServer.restoreBackup(queueServer.createBackup(directory));
+    resolveUnsequencedMessages("deliver");
     consumeUntil(
         "NOT EXISTS (SELECT FROM phasegate.messages WHERE ready_at IS NOT NULL)",
         ConsumerOptions.DEFAULT,
@@ -189,6 +187,16 @@ class PostgresQueueRestoreTest {
     consumeAllMessages(this::insertPaymentRow);
 
     assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(1);
+  }
+
+  private void resolveUnsequencedMessages(String action) throws Exception {
+    TestCluster.waitUntil(
+        () -> cluster.nodes.runSuccessfully("status").contains("resolve_unsequenced_messages"));
+    assertThat(
+            queryQueue(
+                "SELECT DISTINCT sequence IS NULL AND reason IS NULL FROM phasegate.messages"))
+        .containsExactly("t");
+    queryQueue("SELECT phasegate.resolve_unsequenced_messages('%s')".formatted(action));
   }
 
   private void waitForAssignedSequences() throws Exception {

@@ -9,9 +9,11 @@ import io.phasegate.core.format.JsonCodec;
 import io.phasegate.internal.membership.AdminMethods;
 import io.phasegate.internal.membership.ClusterDiscovery;
 import io.phasegate.internal.membership.SessionMethods;
+import io.phasegate.internal.membership.WatchMethods;
 import io.phasegate.internal.membership.backfill.BackfillMethods;
 import io.phasegate.internal.routing.RelayMethods;
 import io.phasegate.internal.rpc.LeaderMethods;
+import io.phasegate.internal.rpc.PlacementMethods;
 import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.spi.Sharding;
@@ -66,8 +68,10 @@ class ProtocolDocumentTest {
     for (Class<?> holder :
         List.of(
             LeaderMethods.class,
+            PlacementMethods.class,
             SessionMethods.class,
             ClusterDiscovery.class,
+            WatchMethods.class,
             BackfillMethods.class,
             AdminMethods.class,
             StoreMethods.class,
@@ -116,7 +120,7 @@ class ProtocolDocumentTest {
 
   @Test
   void givesFrameVectors() throws IOException {
-    String request = "0501022a0000000700000000";
+    String request = "0601022a0000000700000000";
     RpcHandlers handlers = new RpcHandlers();
     handlers.register(
         CacheMethods.GET_FENCE,

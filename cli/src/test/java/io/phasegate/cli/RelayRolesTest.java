@@ -45,10 +45,11 @@ class RelayRolesTest {
   @ParameterizedTest
   @CsvSource({
     "APPLICATION, APPLICATION, served",
-    "APPLICATION, NODE, PERMISSION_DENIED: method=test.restricted",
+    "APPLICATION, TABLE, PERMISSION_DENIED: method=test.restricted",
     "APPLICATION, COORDINATOR, PERMISSION_DENIED: method=test.restricted",
     "APPLICATION, OPERATOR, PERMISSION_DENIED: method=test.restricted",
-    "NODE, APPLICATION, PERMISSION_DENIED: method=relay.forwardControl"
+    "APPLICATION, RELAY, PERMISSION_DENIED: method=test.restricted",
+    "TABLE, APPLICATION, PERMISSION_DENIED: method=relay.forwardControl"
   })
   void forwardsOnlyForAndAsApplication(Role callerRole, Role requiredRole, String expectedOutcome)
       throws Exception {
@@ -67,7 +68,7 @@ class RelayRolesTest {
         new NodeConfig("relay-1", new Address("127.0.0.1", FreePorts.allocatePort()), 0);
 
     try (SystemEnvironment environment = new SystemEnvironment();
-        Transport server = new NettyTransport(1, TlsCredentials.load(directory, Role.NODE));
+        Transport server = new NettyTransport(1, TlsCredentials.load(directory, Role.TABLE));
         Transport caller = new NettyTransport(1, TlsCredentials.load(directory, callerRole));
         Listener listener = server.listen(new Address("127.0.0.1", 0), handlers);
         Node node =

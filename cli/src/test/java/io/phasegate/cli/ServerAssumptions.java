@@ -7,10 +7,10 @@ import io.phasegate.harness.servers.PostgresInstallation;
 import io.phasegate.harness.servers.RedisServer;
 
 /** Skips a test that needs PostgreSQL and Redis on a machine without them, except in CI. */
-final class ServerAssumptions {
+public final class ServerAssumptions {
   private ServerAssumptions() {}
 
-  static void assumeServersInstalled() {
+  public static void assumeServersInstalled() {
     if (!Boolean.parseBoolean(System.getenv("CI"))) {
       assumeTrue(
           PostgresInstallation.findInstallation().isPresent(), PostgresInstallation.INSTALL_HINT);

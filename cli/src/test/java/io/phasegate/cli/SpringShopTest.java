@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands of examples/spring-shop/README.md, through PgBouncer. */
+@Tag("slow")
 class SpringShopTest {
   private static final Path EXAMPLE = Path.of("../examples/spring-shop").toAbsolutePath();
 

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,20 +94,18 @@ class SqlLatencyBenchmark {
                 new Variant("cached", client.getDataSource(), /* sendsDelete= */ false),
                 new Variant("baseline_uncached", pool, /* sendsDelete= */ false),
                 new Variant("uncached", client.getDataSource(), /* sendsDelete= */ false));
-        runVariants(variants, cache, "warm-up");
+        String unusedWarmUp = runVariants(variants, cache);
         for (int run = 1; run <= RUN_COUNT; run++) {
-          runVariants(
-              variants,
-              cache,
-              "pgBouncer=" + usesPgBouncer + " delayMicros=" + delayMicros + " run=" + run);
+          System.out.printf(
+              "pgBouncer=%s delayMicros=%d %s%n",
+              usesPgBouncer, delayMicros, runVariants(variants, cache));
         }
       }
     }
   }
 
   /** Alternates after each transaction, so that the machine's load affects all variants alike. */
-  private static void runVariants(List<Variant> variants, Socket cache, String label)
-      throws Exception {
+  private static String runVariants(List<Variant> variants, Socket cache) throws Exception {
     long[][] latencies = new long[variants.size()][TRANSACTION_COUNT];
     for (int index = 0; index < TRANSACTION_COUNT; index++) {
       for (int variant = 0; variant < variants.size(); variant++) {
@@ -116,15 +115,19 @@ class SqlLatencyBenchmark {
         latencies[variant][index] = (System.nanoTime() - startNanos) / 1000;
       }
     }
-    for (int variant = 0; variant < variants.size(); variant++) {
-      Arrays.sort(latencies[variant]);
-      System.out.printf(
-          "%s variant=%s medianMicros=%d p99Micros=%d%n",
-          label,
-          variants.get(variant).table(),
-          latencies[variant][TRANSACTION_COUNT / 2],
-          latencies[variant][TRANSACTION_COUNT * 99 / 100]);
-    }
+    Stream.of(latencies).forEach(Arrays::sort);
+    return "cached=%s uncached=%s"
+        .formatted(
+            formatComparison(latencies[0], latencies[1]),
+            formatComparison(latencies[2], latencies[3]));
+  }
+
+  /** Formats the medians of two sorted series in microseconds, and the increase. */
+  private static String formatComparison(long[] baseline, long[] wrapped) {
+    long baselineMedian = baseline[TRANSACTION_COUNT / 2];
+    long wrappedMedian = wrapped[TRANSACTION_COUNT / 2];
+    return "%d/%dus(%+d%%)"
+        .formatted(wrappedMedian, baselineMedian, 100 * wrappedMedian / baselineMedian - 100);
   }
 
   private static void runTransaction(Variant variant, int id, Socket cache) throws Exception {

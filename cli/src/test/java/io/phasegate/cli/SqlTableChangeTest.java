@@ -16,7 +16,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -305,17 +304,45 @@ class SqlTableChangeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "nothing shows SQL before it runs", withExceptions = SQLException.class)
-  void keepsColumnForUndeclaredServiceThatHasRunNoQuery() throws Exception {
+  void holdsContractForStoppedServiceThatHasRunNoQuery() throws Exception {
+    startCluster(3);
+    createReportsBuilder("1").connect().close();
+    cluster.nodes.stopNode(waitForStatus("coordinator-\\d"));
+    cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
+    waitForStatus("service=reports can reach through its DataSource");
+    try (Phasegate reports = createReportsBuilder("1").connect()) {
+      assertThat(executeUntilAccepted(reports, "SELECT title FROM products WHERE id = 1"))
+          .containsExactly("acme 0");
+    }
+    try (Phasegate unused = createReportsBuilder("2").sqlTable(RENAMED).connect()) {
+      waitForColumns("id", "price", "name");
+    }
+  }
+
+  @Test
+  void endsHoldOfRetiredService() throws Exception {
+    startCluster(1);
+    createReportsBuilder("1").connect().close();
+    cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
+    waitForStatus("service=reports can reach");
+    cluster.nodes.runSuccessfully("retire reports");
+    waitForColumns("id", "price", "name");
+  }
+
+  @Test
+  void keepsReasonOfUndeclaredServiceThroughOperatorsPause() throws Exception {
     startCluster(1);
     try (Phasegate reports = createReportsBuilder("1").connect()) {
+      executeUntilAccepted(reports, "SELECT title FROM products WHERE id = 1");
       cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
-      waitForColumns("id", "price", "name");
-      try (Connection connection = reports.getDataSource().getConnection();
-          Statement statement = connection.createStatement()) {
-        assertThat(statement.execute("SELECT title FROM products WHERE id = 1")).isTrue();
-      }
+      waitForStatus("reports uses without declaring it");
     }
+    cluster.nodes.runSuccessfully("pause products");
+    assertThat(cluster.nodes.runSuccessfully("status"))
+        .contains("paused: requested by an operator", "reports uses without declaring it");
+
+    cluster.nodes.runSuccessfully("resume products");
+    assertThat(waitForStatus("paused: the contract|STABLE")).startsWith("paused");
   }
 
   @Test
@@ -332,13 +359,58 @@ class SqlTableChangeTest {
   }
 
   @Test
-  void contractsTableThatOtherServiceDoesNotUse() throws Exception {
+  void contractsEveryChangeOfTableThatOtherServiceIsDeclaredNotToUse() throws Exception {
     startCluster(1);
     try (Phasegate reports = createReportsBuilder("1").connect()) {
       assertThat(executeUntilAccepted(reports, "SELECT 1 AS products")).containsExactly("1");
       cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
+      waitForStatus("phasegate declare-unused products --service reports");
+      assertThat(runRefused("declare-unused products --service report"))
+          .contains("services=[reports, shop]");
+
+      cluster.nodes.runSuccessfully("declare-unused products --service reports");
       waitForColumns("id", "price", "name");
+      cluster.nodes.runSuccessfully(
+          "apply --revert-window 0s " + cluster.writeManifest(NewestBuild.PRODUCTS));
+      waitForColumns("id", "brand", "model", "cents");
     }
+  }
+
+  @Test
+  void holdsContractAndRollbackForRecordedReader() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    cluster.nodes.runSuccessfully("record-reader --service revenue products=1");
+    assertThat(runRefused("record-reader --service revenue products=2"))
+        .contains("has the columns of versions=[1]");
+    applyBuild(RENAMED);
+    cluster.nodes.runSuccessfully("wait products --until migrated");
+    cluster.nodes.runSuccessfully("record-reader --service revenue products=2");
+    applyBuild(ORIGINAL);
+    assertThat(runRefused("rollback products")).contains("service=revenue uses version=2");
+
+    cluster.nodes.runSuccessfully("record-reader --service revenue products=1");
+    applyBuild(RENAMED);
+    cluster.nodes.runSuccessfully("contract products");
+    waitForStatus("the recorded reader does not read version=2");
+
+    cluster.nodes.runSuccessfully("record-reader --service revenue products=2");
+    waitForColumns("id", "price", "name");
+  }
+
+  @Test
+  void refusesRollbackBeforeSwitchForRecordedReader() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    cluster.nodes.runSuccessfully("record-build " + cluster.writeManifest(RENAMED));
+    cluster.nodes.runSuccessfully("start products --hold before-switch");
+    waitForStatus("EXPANDED");
+    cluster.nodes.runSuccessfully("record-reader --service revenue products=2");
+    assertThat(runRefused("rollback products")).contains("service=revenue uses version=2");
+
+    cluster.nodes.runSuccessfully("record-reader --service revenue products=1");
+    cluster.nodes.runSuccessfully("rollback products");
+    waitForColumns("id", "title", "price");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.phasegate.cli.PostgresCluster.executeSql;
 import static io.phasegate.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.phasegate.client.Phasegate;
@@ -147,6 +148,10 @@ class SqlTransactionTest {
 
   @Test
   void commitsAndEnqueuesWithNoAddedRoundTrip() throws Exception {
+    // The primary lease of an older connection can expire here, and its renewal adds requests.
+    connection.close();
+    pool.getHikariPoolMXBean().softEvictConnections();
+    cacheFirstItem();
     Queue<Item> queue = client.getQueue(JOBS, "round-trips");
     joinTransaction();
     ObservedSocketFactory.OBSERVER.set(requests::add);
@@ -562,7 +567,8 @@ class SqlTransactionTest {
       textBlock =
           """
       DELETE FROM items; commit                         | statement=COMMIT would bypass the fence
-      /* x */ BEGIN                                     | statement=BEGIN would bypass the fence
+      /* x */ BEGIN; DELETE FROM items                  | statement=BEGIN would bypass the fence
+      COMMIT AND CHAIN                                  | would bypass the fence
       DELETE FROM items; PREPARE TRANSACTION $$a$$      | statement=PREPARE TRANSACTION
       DELETE FROM items; SET CONSTRAINTS ALL IMMEDIATE  | name the constraints in SET CONSTRAINTS
       SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM sellers | name the constraints in SET CONSTRAINTS
@@ -641,6 +647,77 @@ class SqlTransactionTest {
       statement.execute("SELECT add_payment();".repeat(300) + "SELECT set_title('new')");
     }
     assertThat(cluster.executeSql("SELECT count(*) FROM payments")).containsExactly("300");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsAndRollsBackByStatements(boolean autoCommit) throws Exception {
+    connection.setAutoCommit(autoCommit);
+    for (String sql :
+        List.of(
+            "BEGIN",
+            "UPDATE items SET title = 'lost'",
+            "ROLLBACK",
+            "START TRANSACTION",
+            "UPDATE items SET title = 'new'")) {
+      executeSql(connection, sql);
+      assertThat(connection.getAutoCommit()).isEqualTo(autoCommit);
+    }
+    assertThat(cluster.executeSql("SELECT title FROM items")).containsExactly("old");
+
+    executeSql(connection, "COMMIT");
+
+    assertThat(getCachedTitle("1")).contains("new");
+    executeSql(connection, "UPDATE items SET title = 'later'");
+    assertThat(cluster.executeSql("SELECT title FROM items"))
+        .containsExactly(autoCommit ? "later" : "new");
+  }
+
+  @Test
+  void rollsBackTransactionOfBeginWhenConnectionCloses() throws Exception {
+    executeSql(connection, "BEGIN");
+    executeSql(connection, "UPDATE items SET title = 'lost'");
+    assertThatThrownBy(connection::commit).hasFieldOrPropertyWithValue("SQLState", "25P01");
+
+    connection.close();
+
+    assertThat(cluster.executeSql("SELECT title FROM items FOR UPDATE")).containsExactly("old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "RAISE 'failure';"})
+  void invalidatesEachCommitOfCodeBlock(String end) throws Exception {
+    Throwable failure =
+        catchThrowable(
+            () ->
+                executeSql(
+                    connection,
+                    """
+        DO $$ BEGIN
+          UPDATE items SET title = title || '+1'; COMMIT; UPDATE items SET title = title || '+2'; COMMIT; %s
+        END $$
+        """
+                        .formatted(end)));
+
+    assertThat(failure == null).isEqualTo(end.isEmpty());
+    assertThat(getCachedTitle("1")).contains("old+1+2");
+  }
+
+  @Test
+  void repeatsNoCommitOfCodeBlockThatFenceRefuses() throws Exception {
+    String block =
+        """
+        DO $$ BEGIN
+          UPDATE items SET title = title || '+1'; COMMIT;
+          UPDATE items SET title = title || '+2';
+          PERFORM set_config('phasegate.autocommit_header', '0:0', true); COMMIT;
+        END $$
+        """;
+
+    assertThatThrownBy(() -> executeSql(connection, block))
+        .hasFieldOrPropertyWithValue("SQLState", "PG001");
+
+    assertThat(getCachedTitle("1")).contains("old+1");
   }
 
   @Test

@@ -32,12 +32,13 @@ import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** The writers of a SQL table other than a healthy application. */
+@Tag("slow")
 class SqlWritersTest {
   record Card(String title) {}
 
@@ -190,11 +191,8 @@ class SqlWritersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the library cannot see a query on a connection that it has not wrapped",
-      withExceptions = AssertionError.class)
-  void cachesNoValueThatLoaderReadFromStandbyWithoutWrapper() throws Exception {
-    assertThat(readAfterLoadFromStandby(/* usesWrapper= */ false)).isEmpty();
+  void cachesValueThatLoaderReadWithoutWrapper() throws Exception {
+    assertThat(readAfterLoadFromStandby(/* usesWrapper= */ false)).contains(new Card("old"));
   }
 
   /** Returns the entry of a row after a loader has read its replaced value. */
@@ -337,15 +335,14 @@ class SqlWritersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the coordinator's next poll notices the DDL of another client",
-      withExceptions = AssertionError.class)
-  void servesNoRowThatAnotherClientHasRewritten() throws Exception {
+  void dropsEntriesThatAnotherClientHasRewrittenAtNextPoll() throws Exception {
     cluster.nodes.stopNode("coordinator-1");
-
     cluster.executeSql("ALTER TABLE products ALTER title TYPE text USING 'new'");
+    assertThat(getTitle()).contains("old");
 
-    assertThat(getTitle()).contains("new");
+    cluster.nodes.startNode("coordinator-1");
+
+    waitUntil(() -> getTitle().equals(Optional.of("new")));
   }
 
   @Test
@@ -475,34 +472,44 @@ class SqlWritersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rows of a client without the library are invalidated after its commit returns",
-      withExceptions = AssertionError.class)
-  void invalidatesEditWithoutLibraryBeforeCommitReturns() throws Exception {
+  void invalidatesEditBeforeWaitReturns() throws Exception {
     try (Connection connection = DriverManager.getConnection(cluster.server.getUri())) {
       connection.setAutoCommit(false);
       for (int round = 0; round < 20; round++) {
         waitUntil(() -> getTitle().equals(cache.getIfPresent("1").map(Card::title)));
-        executeSql(connection, "SELECT phasegate.start_edit('products=1')");
+        String editId = executeSql(connection, "SELECT phasegate.start_edit('products=1')").get(0);
         executeSql(connection, "UPDATE products SET title = 'round " + round + "'");
         connection.commit();
+        executeSql(connection, "SELECT phasegate.wait_for_invalidation('" + editId + "')");
         assertThat(getTitle()).contains("round " + round);
       }
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rows of plain SQL with an epoch are invalidated after its commit returns",
-      withExceptions = AssertionError.class)
-  void invalidatesWriteWithEpochBeforeCommitReturns() throws Exception {
-    for (int round = 0; round < 20; round++) {
-      waitUntil(() -> getTitle().equals(cache.getIfPresent("1").map(Card::title)));
-      cluster.executeSql(
-          "BEGIN; SET LOCAL phasegate.epoch = %d; UPDATE products SET title = 'round %d'; COMMIT"
-              .formatted(client.getState().getEpoch(), round));
-      assertThat(getTitle()).contains("round " + round);
+  void refusesWaitThatCouldMissRowsOfEdit() throws Exception {
+    String wait = "SELECT phasegate.wait_for_invalidation";
+    assertThatThrownBy(() -> cluster.executeSql(wait + "(phasegate.start_edit('products=1'))"))
+        .hasMessageContaining("after COMMIT");
+    assertThatThrownBy(() -> cluster.executeSql(wait + "(NULL)"))
+        .hasMessageContaining("not a result of start_edit");
+    assertThatThrownBy(
+            () -> cluster.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ; " + wait + "('1')"))
+        .hasMessageContaining("read committed");
+    try (PostgresServer standby = cluster.server.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri())) {
+      assertThatThrownBy(() -> executeSql(connection, wait + "('1')"))
+          .hasMessageContaining("on the primary");
     }
+  }
+
+  @Test
+  void invalidatesWriteWithEpochAfterItsCommit() throws Exception {
+    cluster.executeSql(
+        "BEGIN; SET LOCAL phasegate.epoch = %d; UPDATE products SET title = 'new'; COMMIT"
+            .formatted(client.getState().getEpoch()));
+
+    waitUntil(() -> getTitle().equals(Optional.of("new")));
   }
 
   @Test

@@ -27,9 +27,9 @@ class StatusTextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MIGRATING, 25, 2m30s", "ROLLING_BACK, 75, 50s"})
+  @CsvSource({"MIGRATING, 25, 150, 2m30s", "ROLLING_BACK, 75, 50, 50s"})
   void computesProgressInTheDirectionOfTheBackfill(
-      Phase phase, int expectedPercent, String expectedEta) {
+      Phase phase, int expectedPercent, long etaSeconds, String expectedEta) {
     ChangeStatus.Builder change =
         ChangeStatus.newBuilder()
             .setChange(
@@ -43,6 +43,7 @@ class StatusTextTest {
             .setBackfill(
                 BackfillProgress.newBuilder()
                     .setRecordsPerSecond(5)
+                    .setEtaSeconds(etaSeconds)
                     .setThrottleReason("foreground p99"));
 
     assertThat(

@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
 import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.internal.node.ClusterInitializer;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.internal.node.Node;
+import io.phasegate.protocol.ClusterVersionRange;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.rpc.Role;
@@ -19,6 +21,7 @@ import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
 import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +96,24 @@ final class TestCluster implements AutoCloseable {
 
   void startNode(String nodeId) {
     nodes.put(nodeId, Node.start(config, ClusterNode.getNode(config, nodeId), environment));
+  }
+
+  /** Starts a node whose build supports only {@code range}. */
+  Node startNode(String nodeId, ClusterVersionRange range) {
+    Node node = Node.start(config, ClusterNode.getNode(config, nodeId), createEnvironment(range));
+    nodes.put(nodeId, node);
+    return node;
+  }
+
+  Environment createEnvironment(ClusterVersionRange range) {
+    return (Environment)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Environment.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("getClusterVersions")
+                    ? range
+                    : method.invoke(environment, arguments));
   }
 
   void waitUntilReady(String nodeId) throws InterruptedException {

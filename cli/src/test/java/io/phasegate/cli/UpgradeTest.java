@@ -53,6 +53,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Opens the data of each earlier release, which was stopped in the middle of changes and
  * deliveries.
  */
+@Tag("slow")
 class UpgradeTest {
   /** Has the fingerprint of {@link Profile} in release 0.1.0, and writes other bytes. */
   record IndexedProfile(
@@ -84,7 +86,10 @@ class UpgradeTest {
     "0.1.0, postgres",
     "0.2.0, stopped",
     "0.2.0, killed",
-    "0.2.0, postgres"
+    "0.2.0, postgres",
+    "0.3.0, stopped",
+    "0.3.0, killed",
+    "0.3.0, postgres"
   })
   void keepsAllDataAndContinuesEachChange(String oldRelease, String fixtureName) throws Exception {
     try (UpgradeFixture opened = new UpgradeFixture(oldRelease, fixtureName, directory)) {

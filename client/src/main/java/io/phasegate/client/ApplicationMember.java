@@ -5,9 +5,11 @@ import io.phasegate.core.store.SqlStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.operation.ClientMetrics;
 import io.phasegate.internal.client.operation.EpochTracker;
+import io.phasegate.internal.config.KnownPlacement;
 import io.phasegate.internal.membership.MemberListener;
 import io.phasegate.internal.protocol.Directive;
 import io.phasegate.internal.protocol.Heartbeat;
+import io.phasegate.internal.protocol.PlacementMap;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
@@ -26,6 +28,7 @@ record ApplicationMember(
     SessionIdentity identity,
     EpochTracker epochs,
     Stores stores,
+    KnownPlacement placement,
     ClientMetrics metrics,
     Consumer<FleetState> stateListener,
     CompletableFuture<Void> admission)
@@ -60,6 +63,9 @@ record ApplicationMember(
 
   @Override
   public void handleResponse(Directive response) {
+    if (response.getPlacedNodesCount() > 0) {
+      placement.merge(PlacementMap.newBuilder().addAllNodes(response.getPlacedNodesList()).build());
+    }
     epochs.clearRefusal();
     metrics.updateSchedule(response);
     admission.complete(null);
@@ -81,5 +87,6 @@ record ApplicationMember(
   @Override
   public void addStatistics(Heartbeat.Builder heartbeat) {
     metrics.drainTo(heartbeat);
+    heartbeat.setNodeRevision(placement.getEntries().getNodeRevision());
   }
 }

@@ -7,14 +7,18 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.QueueStore;
 import io.phasegate.internal.client.backfill.BackfillWorker;
 import io.phasegate.internal.client.backfill.RowJobSet;
 import io.phasegate.internal.client.maintenance.StoreMaintenance;
 import io.phasegate.internal.client.operation.ClientMetrics;
 import io.phasegate.internal.client.operation.EpochTracker;
 import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.internal.client.queue.CoordinatorWaits;
+import io.phasegate.internal.client.queue.MessageWaits;
 import io.phasegate.internal.membership.ExternalLinks;
 import io.phasegate.internal.membership.MemberSession;
+import io.phasegate.internal.membership.WatchMethods;
 import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.LeaderClient;
@@ -29,6 +33,8 @@ import java.util.function.Consumer;
 
 /** The life cycle of an application's session, from admission to deregistration. Thread-safe. */
 final class ClientSession {
+  private static final Duration WAIT_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+
   /** Above the timeouts of a read, a commit and an invalidation together. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
@@ -53,7 +59,7 @@ final class ClientSession {
     this.resources = resources;
     environment = resources.environment;
     identity = registration.getIdentity();
-    epochs = new EpochTracker(identity.getSessionId());
+    epochs = new EpochTracker(identity.getSessionId(), identity.getService());
     resources.stores.getAll().values().forEach(store -> store.adoptState(epochs.getState()));
     ClientMetrics metrics = new ClientMetrics(environment, meterRegistry);
     member =
@@ -70,6 +76,7 @@ final class ClientSession {
                 new SessionIdentity(cluster, resources.transport),
                 epochs,
                 resources.stores,
+                resources.transport.getPlacement(),
                 metrics,
                 stateListener,
                 admission));
@@ -113,11 +120,29 @@ final class ClientSession {
         });
   }
 
+  MessageWaits createMessageWaits() {
+    MessageWaits store = request -> resources.stores.getQueue().awaitMessages(request);
+    if (!(resources.stores.getAll().get(StoreKind.QUEUE) instanceof QueueStore queue
+        && queue.pollsForMessages())) {
+      return store;
+    }
+    LeaderClient coordinator = createLeaderClient();
+    return new CoordinatorWaits(
+        request -> {
+          Duration timeout = WAIT_RESPONSE_TIMEOUT.plusMillis(request.getTimeoutMillis());
+          return coordinator.call(WatchMethods.AWAIT_MESSAGES, request, timeout, timeout);
+        },
+        store);
+  }
+
+  private LeaderClient createLeaderClient() {
+    ChannelPool channels = resources.addOwnedResource(new ChannelPool(resources.transport));
+    return new LeaderClient(environment, channels, cluster.coordinator().nodes());
+  }
+
   /** Runs a backfill worker from the session's admission until it closes. */
   void addBackfillWorker(List<Format<?>> formats, RowJobSet jobs, int threadCount) {
-    ChannelPool channels = resources.addOwnedResource(new ChannelPool(resources.transport));
-    LeaderClient coordinator =
-        new LeaderClient(environment, channels, cluster.coordinator().nodes());
+    LeaderClient coordinator = createLeaderClient();
     admission.thenRun(
         () ->
             addCloseListener(

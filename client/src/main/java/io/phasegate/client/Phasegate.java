@@ -123,7 +123,13 @@ public final class Phasegate implements AutoCloseable {
                 new CacheInvalidator(environment, stores.getTable(), this::invalidateEntries))
             : null;
     queues =
-        new QueueClient(runner, stores, this::getRowCommitter, this::checkDeclared, transactions);
+        new QueueClient(
+            runner,
+            stores,
+            session.createMessageWaits(),
+            this::getRowCommitter,
+            this::checkDeclared,
+            transactions);
     dataSource =
         pool == null
             ? null
@@ -160,8 +166,14 @@ public final class Phasegate implements AutoCloseable {
     return queues.getQueue(format, name);
   }
 
-  /** Returns the entries of {@code format} that have no table behind them. */
+  /**
+   * Returns the entries of {@code format} that have no table behind them.
+   *
+   * @throws PhasegateException FAILED_PRECONDITION if a failover can drop the entries, and the
+   *     cache's options do not allow that for {@code format}
+   */
   public <T> Cache<T> getCache(Format<T> format) {
+    getCacheQuorum().checkCacheOnlyFormat(format.getName());
     return new DefaultCache<>(
         runner, getCacheQuorum(), checkDeclared(format), registration.getCacheBindingsList());
   }
@@ -639,6 +651,7 @@ public final class Phasegate implements AutoCloseable {
       }
       return registration
           .setKind(MemberKind.APPLICATION)
+          .setHasDataSource(dataSource != null)
           .addAllCapabilities(formats.values().stream().map(Format::getCapability).toList())
           .addAllCapabilities(sqlTables.values())
           .addAllCacheBindings(cacheBindings)

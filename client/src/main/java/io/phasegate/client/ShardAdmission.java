@@ -24,10 +24,15 @@ record ShardAdmission(
   private static final Duration ATTEMPT_DELAY = Duration.ofSeconds(2);
 
   void scheduleAttempt() {
-    environment.schedule(ATTEMPT_DELAY, this::runAttempt);
+    scheduleAttempt(environment.nextRandomLong());
   }
 
-  private void runAttempt() {
+  /** The stores take turns, so that an unavailable one cannot use up the whole timeout. */
+  private void scheduleAttempt(long storeNumber) {
+    environment.schedule(ATTEMPT_DELAY, () -> runAttempt(storeNumber));
+  }
+
+  private void runAttempt(long storeNumber) {
     List<FencedStore> durableStores =
         stores.getAll().entrySet().stream()
             .filter(store -> store.getKey() != StoreKind.CACHE)
@@ -37,11 +42,10 @@ record ShardAdmission(
       return;
     }
     if (!session.isCoordinatorUnavailable()) {
-      scheduleAttempt();
+      scheduleAttempt(storeNumber);
       return;
     }
-    FencedStore store =
-        durableStores.get(Math.floorMod(environment.nextRandomLong(), durableStores.size()));
+    FencedStore store = durableStores.get(Math.floorMod(storeNumber, durableStores.size()));
     session
         .requestShardAdmission(
             store, Math.floorMod(environment.nextRandomLong(), store.getShardCount()))
@@ -52,7 +56,7 @@ record ShardAdmission(
               } else if (PhasegateException.from(error).getCode() == ErrorCode.NOT_ADMITTED) {
                 admission.completeExceptionally(error);
               } else {
-                scheduleAttempt();
+                scheduleAttempt(storeNumber + 1);
               }
             });
   }

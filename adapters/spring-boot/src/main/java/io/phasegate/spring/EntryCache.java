@@ -16,8 +16,9 @@ final class EntryCache<T> extends FormatCache {
   }
 
   @Override
-  protected @Nullable Object lookup(Object key) {
-    return entries.get(createEntryKey(key)).getOrThrow().orElse(null);
+  @Nullable Object readValue(Object key) {
+    String entryKey = createEntryKey(key);
+    return MissScopes.isInsideLoad() ? null : entries.get(entryKey).getOrThrow().orElse(null);
   }
 
   @Override
@@ -39,6 +40,9 @@ final class EntryCache<T> extends FormatCache {
   }
 
   private String createEntryKey(Object key) {
-    return getKeyPrefix(getName()) + formatKey(key);
+    // Any text after the prefix can be a plain key, so the others have another separator.
+    return CacheKeys.isPlain(key)
+        ? getKeyPrefix(getName()) + key
+        : getName() + "#" + CacheKeys.formatComposite(key);
   }
 }

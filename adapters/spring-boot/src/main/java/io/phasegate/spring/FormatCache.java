@@ -1,7 +1,8 @@
 package io.phasegate.spring;
 
-import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.support.AbstractValueAdaptingCache;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -32,39 +33,64 @@ abstract class FormatCache extends AbstractValueAdaptingCache {
     return nativeCache;
   }
 
+  abstract @Nullable Object readValue(Object key);
+
+  @Override
+  protected final @Nullable Object lookup(Object key) {
+    MissScopes.recordRead(this);
+    return readValue(key);
+  }
+
   @Override
   @SuppressWarnings("unchecked") // As in every Spring cache, the caller knows the type.
   public final <V> @Nullable V get(Object key, Callable<V> loader) {
-    V value = (V) lookup(key);
-    if (value == null) {
-      try {
-        value = loader.call();
-      } catch (Exception e) {
-        discardMiss();
-        throw new ValueRetrievalException(key, loader, e);
+    MissScopes.recordRead(this);
+    MissScopes.Scope scope = MissScopes.openScope();
+    try (scope) {
+      V value = (V) readValue(key);
+      if (value == null) {
+        try {
+          value = loader.call();
+        } catch (Exception e) {
+          throw new ValueRetrievalException(key, loader, e);
+        }
+        put(key, value);
       }
-      put(key, value);
+      return value;
     }
-    return value;
   }
 
-  /** Called if the value of the thread's last miss will not arrive. */
-  void discardMiss() {}
+  /** Blocks for the lookup, so that the cached method runs in its caller's transaction. */
+  @Override
+  public final @Nullable CompletableFuture<?> retrieve(Object key) {
+    ValueWrapper value = get(key);
+    return value == null ? null : CompletableFuture.completedFuture(value);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // As in every Spring cache, the caller knows the type.
+  public final <V> CompletableFuture<V> retrieve(
+      Object key, Supplier<CompletableFuture<V>> loader) {
+    MissScopes.recordRead(this);
+    MissScopes.Scope scope = MissScopes.openScope();
+    try (scope) {
+      V cached = (V) readValue(key);
+      return cached != null
+          ? CompletableFuture.completedFuture(cached)
+          : loader
+              .get()
+              .thenApply(
+                  value -> {
+                    put(key, value);
+                    return value;
+                  });
+    }
+  }
 
   @Override
   public final void clear() {
     throw new UnsupportedOperationException(
         "cache=" + name + " cannot evict all entries; evict each key");
-  }
-
-  /** Two keys of another type could differ and still have the same text. */
-  final String formatKey(Object key) {
-    if (key instanceof CharSequence || key instanceof Number || key instanceof UUID) {
-      return key.toString();
-    }
-    throw new IllegalArgumentException(
-        "a key of cache=%s has type=%s; expected a string, a number or a UUID"
-            .formatted(name, key.getClass().getName()));
   }
 
   /** Until the transaction commits, another thread can cache the old value again. */

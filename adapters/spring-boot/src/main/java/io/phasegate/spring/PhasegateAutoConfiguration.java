@@ -3,24 +3,17 @@ package io.phasegate.spring;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.phasegate.client.Phasegate;
-import io.phasegate.core.format.Format;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import javax.sql.DataSource;
-import org.springframework.aop.Advisor;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
-import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.actuate.health.Health;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.availability.ApplicationAvailabilityAutoConfiguration;
-import org.springframework.boot.autoconfigure.cache.CacheAutoConfiguration;
-import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
@@ -29,25 +22,16 @@ import org.springframework.boot.availability.ApplicationAvailabilityBean;
 import org.springframework.boot.availability.AvailabilityState;
 import org.springframework.boot.availability.ReadinessState;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
-import org.springframework.boot.context.properties.bind.Bindable;
-import org.springframework.boot.context.properties.bind.Binder;
-import org.springframework.cache.CacheManager;
-import org.springframework.cache.interceptor.CacheAspectSupport;
-import org.springframework.cache.support.SimpleCacheManager;
 import org.springframework.context.annotation.Bean;
-import org.springframework.context.annotation.Condition;
-import org.springframework.context.annotation.ConditionContext;
-import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
-import org.springframework.context.annotation.Role;
+import org.springframework.context.annotation.Import;
 import org.springframework.core.env.Environment;
-import org.springframework.core.type.AnnotatedTypeMetadata;
 
-/** Opens the application's session, and connects it to Spring's transactions, caches and probes. */
-@AutoConfiguration(
-    before = {CacheAutoConfiguration.class, ApplicationAvailabilityAutoConfiguration.class})
+/** Opens the application's session, and connects it to Spring's transactions and probes. */
+@AutoConfiguration(before = ApplicationAvailabilityAutoConfiguration.class)
 @ConditionalOnProperty(name = "phasegate.enabled", matchIfMissing = true)
 @EnableConfigurationProperties(PhasegateProperties.class)
+@Import(Boot4HealthConfiguration.class)
 public final class PhasegateAutoConfiguration {
   /** The application's registry is added later, because its creation needs the DataSource. */
   private final CompositeMeterRegistry meters = new CompositeMeterRegistry();
@@ -127,39 +111,6 @@ public final class PhasegateAutoConfiguration {
   }
 
   @Bean
-  @Conditional(HasCaches.class)
-  CacheManager phasegateCacheManager(
-      Phasegate session, PhasegateProperties properties, Declarations declarations) {
-    List<FormatCache> caches = new ArrayList<>();
-    properties
-        .caches()
-        .forEach(
-            (name, cache) -> {
-              Format<?> format = declarations.getFormat(cache.format());
-              caches.add(
-                  cache.table() == null
-                      ? new EntryCache<>(name, session.getCache(format), cache.ttl())
-                      : new RowCache<>(
-                          name,
-                          session.getSqlCache(
-                              declarations.getTable(cache.table()),
-                              format,
-                              FormatCache.getKeyPrefix(name))));
-            });
-    SimpleCacheManager manager = new SimpleCacheManager();
-    manager.setCaches(caches);
-    return manager;
-  }
-
-  @Bean
-  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
-  @Conditional(HasCaches.class)
-  @ConditionalOnBean(CacheAspectSupport.class)
-  static Advisor phasegateMissScopeAdvisor() {
-    return MissScopes.createAdvisor();
-  }
-
-  @Bean
   MeterBinder phasegateMeterBinder() {
     return meters::add;
   }
@@ -190,15 +141,6 @@ public final class PhasegateAutoConfiguration {
               .map(reason -> Health.outOfService().withDetail("reason", reason))
               .orElseGet(Health::up)
               .build();
-    }
-  }
-
-  static final class HasCaches implements Condition {
-    @Override
-    public boolean matches(ConditionContext context, AnnotatedTypeMetadata metadata) {
-      return Binder.get(context.getEnvironment())
-          .bind("phasegate.caches", Bindable.mapOf(String.class, Object.class))
-          .isBound();
     }
   }
 }

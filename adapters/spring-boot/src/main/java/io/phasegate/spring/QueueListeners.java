@@ -9,6 +9,7 @@ import io.phasegate.client.queue.QueueConsumer;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.springframework.aop.framework.autoproxy.AutoProxyUtils;
@@ -92,9 +93,20 @@ final class QueueListeners implements SmartLifecycle {
 
   @Override
   public void stop() {
-    consumers.forEach(QueueConsumer::closeAsync);
-    consumers.forEach(QueueConsumer::close);
+    closeConsumers().join();
+  }
+
+  /** Returns at once, so that Spring can apply its timeout for a shutdown phase. */
+  @Override
+  public void stop(Runnable callback) {
+    closeConsumers().thenRun(callback);
+  }
+
+  private CompletableFuture<Void> closeConsumers() {
+    CompletableFuture<?>[] closings =
+        consumers.stream().map(QueueConsumer::closeAsync).toArray(CompletableFuture<?>[]::new);
     consumers.clear();
+    return CompletableFuture.allOf(closings);
   }
 
   @Override

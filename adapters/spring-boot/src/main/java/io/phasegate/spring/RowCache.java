@@ -1,6 +1,7 @@
 package io.phasegate.spring;
 
 import io.phasegate.client.cache.SqlCache;
+import io.phasegate.internal.client.cache.DefaultSqlCache;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,15 +9,15 @@ import org.jspecify.annotations.Nullable;
 final class RowCache<T> extends FormatCache {
   record Miss<T>(String key, Consumer<T> filler) {}
 
-  private final SqlCache<T> rows;
+  private final DefaultSqlCache<T> rows;
 
   RowCache(String name, SqlCache<T> rows) {
     super(name, rows);
-    this.rows = rows;
+    this.rows = (DefaultSqlCache<T>) rows;
   }
 
   @Override
-  protected @Nullable Object lookup(Object key) {
+  @Nullable Object readValue(Object key) {
     String rowKey = formatKey(key);
     MissScopes.removeMiss(this);
     if (PersistenceContexts.hasLoadedEntities()) {
@@ -26,7 +27,8 @@ final class RowCache<T> extends FormatCache {
     }
     SqlCache.Lookup<T> lookup = rows.lookUp(rowKey);
     if (lookup.value().isEmpty()) {
-      MissScopes.recordMiss(this, new Miss<>(rowKey, lookup.filler()));
+      MissScopes.recordMiss(
+          this, new Miss<>(rowKey, lookup.filler()), () -> rows.startLoad(rowKey, lookup));
     }
     return lookup.value().orElse(null);
   }
@@ -45,13 +47,17 @@ final class RowCache<T> extends FormatCache {
   }
 
   @Override
-  void discardMiss() {
-    MissScopes.removeMiss(this);
-  }
-
-  @Override
   public void evict(Object key) {
     String rowKey = formatKey(key);
     runNowAndAfterTransaction(() -> rows.invalidateEntry(rowKey));
+  }
+
+  private String formatKey(Object key) {
+    if (!CacheKeys.isPlain(key)) {
+      throw new IllegalArgumentException(
+          "a key of cache=%s has type=%s; expected the row's primary key as a string, a number or a UUID"
+              .formatted(getName(), key.getClass().getName()));
+    }
+    return key.toString();
   }
 }

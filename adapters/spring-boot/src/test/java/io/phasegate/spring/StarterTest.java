@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.client.Phasegate;
 import io.phasegate.client.queue.ConsumerOptions;
+import io.phasegate.client.queue.Message;
 import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.Table;
@@ -38,7 +39,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.DayOfWeek;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -48,12 +51,17 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import javax.sql.DataSource;
 import org.hibernate.action.spi.AfterTransactionCompletionProcess;
 import org.hibernate.action.spi.BeforeTransactionCompletionProcess;
+import org.hibernate.annotations.CacheConcurrencyStrategy;
 import org.hibernate.engine.spi.ActionQueue;
 import org.hibernate.engine.spi.SessionImplementor;
+import org.hibernate.jpa.HibernateHints;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -74,7 +82,13 @@ import org.springframework.cache.CacheManager;
 import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.cache.annotation.EnableCaching;
+import org.springframework.cache.concurrent.ConcurrentMapCache;
+import org.springframework.cache.concurrent.ConcurrentMapCacheManager;
+import org.springframework.cache.interceptor.CacheResolver;
+import org.springframework.cache.interceptor.SimpleCacheResolver;
+import org.springframework.cache.interceptor.SimpleKey;
 import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.core.Ordered;
 import org.springframework.dao.DataIntegrityViolationException;
@@ -113,6 +127,7 @@ class StarterTest {
   record Title(String text) {}
 
   @Entity(name = "books")
+  @org.hibernate.annotations.Cache(usage = CacheConcurrencyStrategy.READ_WRITE)
   static class Book {
     @Id
     @GeneratedValue(strategy = GenerationType.IDENTITY)
@@ -137,6 +152,11 @@ class StarterTest {
   static class Application {
     static final SqlTable BOOKS = SqlTable.of("books");
     static final Format<Title> TITLE = Format.define("title", 1, JsonCodec.of(Title.class));
+
+    @Bean
+    CacheResolver heapCacheResolver() {
+      return new SimpleCacheResolver(new ConcurrentMapCacheManager());
+    }
   }
 
   @ConditionalOnProperty(name = "library.enabled", matchIfMissing = true)
@@ -150,6 +170,26 @@ class StarterTest {
       Title title = new Title(entities.find(Book.class, id).title);
       afterLoad.run();
       return title;
+    }
+
+    @Cacheable(cacheNames = "titles", key = "#id")
+    public Title loadTitle(long id, Supplier<Title> loader) {
+      return loader.get();
+    }
+
+    @Cacheable(cacheNames = "drafts", key = "#id")
+    public Title loadDraft(long id, Supplier<Title> loader) {
+      return loader.get();
+    }
+
+    @Cacheable(cacheNames = "titles", key = "#id", cacheResolver = "heapCacheResolver")
+    public Title loadHeapTitle(long id, Supplier<Title> loader) {
+      return loader.get();
+    }
+
+    @Cacheable(cacheNames = "drafts", key = "#id")
+    public CompletableFuture<Title> loadDraftAsync(long id, CompletableFuture<Title> result) {
+      return result;
     }
 
     @CachePut(cacheNames = "titles", key = "#id")
@@ -599,7 +639,10 @@ class StarterTest {
           .getOrThrow();
       await()
           .atMost(TIMEOUT)
-          .until(() -> jdbc.queryForList("SELECT queue FROM phasegate.messages").isEmpty());
+          .until(
+              () ->
+                  jdbc.queryForList("SELECT queue FROM phasegate.messages WHERE queue = 'tolerant'")
+                      .isEmpty());
     }
     assertThat(jdbc.queryForList("SELECT title FROM books", String.class))
         .contains("read committed");
@@ -658,13 +701,134 @@ class StarterTest {
   }
 
   @Test
+  void reloadsCachedMethodsThatLoaderCalls() {
+    long innerId = addBook("inner");
+    waitUntilCached(innerId);
+    long id = addBook("outer");
+    library.loadDraft(id, () -> new Title("outdated"));
+    Title loaded = new Title("loaded");
+
+    waitUntilCached(
+        library,
+        id,
+        () -> {
+          assertThat(library.loadTitle(innerId, () -> loaded)).isEqualTo(loaded);
+          return library.loadDraft(id, () -> loaded);
+        });
+
+    assertThat(getTitle(id)).isEqualTo("loaded");
+    assertThat(getTitle(innerId)).isEqualTo("inner");
+  }
+
+  @Test
+  void cachesNoValueFromOtherCacheManager() {
+    waitUntilCached(addBook("heap binding"));
+    long id = addBook("current");
+    Supplier<Title> heapLoader = () -> library.loadHeapTitle(id, () -> new Title("outdated"));
+    assertThat(heapLoader.get().text()).isEqualTo("outdated");
+
+    library.loadTitle(id, heapLoader);
+
+    waitUntilCached(addBook("fill after heap"));
+    assertThat(getTitle(id)).isEqualTo("current");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"entity", "query"})
+  void bypassesSecondLevelCacheInLoader(String region) throws InterruptedException {
+    try (ConfigurableApplicationContext reader =
+        startApplication(
+            "--spring.jpa.properties.hibernate.cache.use_query_cache=true",
+            "--spring.jpa.properties.hibernate.cache.region.factory_class="
+                + MapRegionFactory.class.getName())) {
+      long id = addBook("cached " + region);
+      EntityManager manager = reader.getBean(EntityManager.class);
+      Supplier<Title> loader =
+          () ->
+              new Title(
+                  region.equals("entity")
+                      ? manager.find(Book.class, id).title
+                      : manager
+                          .createQuery("SELECT title FROM books WHERE id = " + id, String.class)
+                          .setHint(HibernateHints.HINT_CACHEABLE, true)
+                          .getSingleResult());
+      assertThat(loader.get().text()).isEqualTo("cached " + region);
+      renameOnOtherThread(id, "renamed " + region);
+      assertThat(loader.get().text()).as("outside a loader").isEqualTo("cached " + region);
+
+      Cache titles = reader.getBean(CacheManager.class).getCache("titles");
+      for (int attempt = 0; attempt < 20; attempt++) {
+        assertThat(titles.get(id)).as("after a put of the replaced row").isNull();
+        titles.put(id, loader.get());
+        Thread.sleep(50);
+      }
+      waitUntilCached(reader.getBean(Library.class), id, loader);
+
+      assertThat(getTitle(id)).isEqualTo("renamed " + region);
+    }
+  }
+
+  @Test
   void storesEntriesWithoutTable() {
     Cache cache = context.getBean(CacheManager.class).getCache("drafts");
     assertThat(cache.get("a", () -> new Title("first"))).isEqualTo(new Title("first"));
     assertThat(cache.get("a", () -> new Title("second"))).isEqualTo(new Title("first"));
     cache.evict("a");
     assertThat(cache.get("a")).isNull();
-    assertThatThrownBy(() -> cache.get(List.of(1))).hasMessageContaining("expected a string");
+    assertThatThrownBy(() -> cache.get(new Object())).hasMessageContaining("expected a string");
+  }
+
+  @Test
+  void storesEachCompositeKeySeparately() {
+    Cache cache = context.getBean(CacheManager.class).getCache("drafts");
+    List<Object> keys =
+        List.of(
+            SimpleKey.EMPTY,
+            List.of(),
+            new SimpleKey(1, 3),
+            new SimpleKey(1L, 3L),
+            List.of(1, 3),
+            new int[] {1, 3},
+            List.of("PT1H"),
+            List.of(Duration.ofHours(1)),
+            "[]",
+            new SimpleKey("a", "b, c"),
+            new SimpleKey("a, b", "c"),
+            new SimpleKey(1, null),
+            new SimpleKey(1, "null"),
+            new SimpleKey(List.of(1), 2),
+            new SimpleKey(1, new int[] {2}),
+            new Title("a"),
+            DayOfWeek.MONDAY,
+            LocalDate.EPOCH);
+
+    IntStream.range(0, keys.size())
+        .forEach(index -> cache.put(keys.get(index), new Title("" + index)));
+
+    for (int index = 0; index < keys.size(); index++) {
+      assertThat(cache.get(keys.get(index), Title.class)).isEqualTo(new Title("" + index));
+    }
+  }
+
+  @Test
+  void cachesResultOfFuture() {
+    Cache cache = context.getBean(CacheManager.class).getCache("drafts");
+    Title title = new Title("later");
+    CompletableFuture<Title> first = new CompletableFuture<>();
+    CompletableFuture<Title> result = library.loadDraftAsync(-1, first);
+
+    first.complete(title);
+
+    assertThat(result.join()).isEqualTo(title);
+    assertThat(library.loadDraftAsync(-1, new CompletableFuture<>())).isCompletedWithValue(title);
+    assertThat(cache.retrieve("future", () -> first)).isCompletedWithValue(title);
+    assertThat(cache.<Title>retrieve("future", CompletableFuture::new)).isCompletedWithValue(title);
+  }
+
+  @Test
+  void leavesUndeclaredCacheToManagerOfSpringBoot() {
+    assertThat(context.getBean(CacheManager.class).getCache("archive"))
+        .isInstanceOf(ConcurrentMapCache.class);
   }
 
   @Test
@@ -695,8 +859,47 @@ class StarterTest {
       assertThat(other.getBean(HealthIndicator.class).health().getDetails().get("reason"))
           .asString()
           .contains("closed");
+      assertThat(
+              new Boot4HealthConfiguration()
+                  .phasegateHealthIndicator(other.getBean(Phasegate.class))
+                  .health())
+          .asString()
+          .contains("OUT_OF_SERVICE", "closed");
       assertThatThrownBy(() -> other.getBean(JdbcTemplate.class).execute("SELECT 1"))
           .hasMessageContaining("the session is closed");
+    }
+  }
+
+  static class BlockedListener {
+    final CountDownLatch started = new CountDownLatch(1);
+    final CountDownLatch released = new CountDownLatch(1);
+
+    @QueueListener(format = "title", queue = "exports")
+    void exportTitle(Message<Title> message) throws InterruptedException {
+      started.countDown();
+      released.await();
+    }
+  }
+
+  @Test
+  void closesContextAfterShutdownTimeoutWhileListenerRuns() throws Exception {
+    ConfigurableApplicationContext other =
+        startApplication(
+            "--spring.main.sources=" + BlockedListener.class.getName(),
+            "--spring.lifecycle.timeout-per-shutdown-phase=1s");
+    BlockedListener listener = other.getBean(BlockedListener.class);
+    other
+        .getBean(Phasegate.class)
+        .getQueue(Application.TITLE, "exports")
+        .enqueue(new Title("long"))
+        .getOrThrow();
+    listener.started.await();
+
+    try {
+      assertThat(CompletableFuture.runAsync(other::close, task -> new Thread(task).start()))
+          .succeedsWithin(TIMEOUT);
+    } finally {
+      listener.released.countDown();
     }
   }
 
@@ -748,12 +951,21 @@ class StarterTest {
   }
 
   private void waitUntilCached(long id) {
+    waitUntilCached(library, id, () -> new Title(entities.find(Book.class, id).title));
+  }
+
+  private static void waitUntilCached(Library reader, long id, Supplier<Title> loader) {
     await()
         .atMost(TIMEOUT)
         .until(
             () -> {
               AtomicBoolean loaded = new AtomicBoolean();
-              library.getTitle(id, () -> loaded.set(true));
+              reader.loadTitle(
+                  id,
+                  () -> {
+                    loaded.set(true);
+                    return loader.get();
+                  });
               return !loaded.get();
             });
   }

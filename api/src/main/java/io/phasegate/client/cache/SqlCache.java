@@ -22,23 +22,20 @@ public abstract class SqlCache<T> {
    * The result of {@link #lookUp}.
    *
    * @param filler after a miss, caches a value that was loaded after the lookup, unless the row has
-   *     changed since
+   *     changed since, or the thread has since read a value from any cache
    */
   public record Lookup<T>(Optional<T> value, Consumer<T> filler) {}
 
   @Internal
   protected SqlCache() {}
 
-  /** Returns the cached value, or else returns and caches that of {@code loader}. */
-  public final <E extends Exception> Optional<T> get(String rowKey, Loader<T, E> loader) throws E {
-    Lookup<T> lookup = lookUp(rowKey);
-    if (lookup.value().isPresent()) {
-      return lookup.value();
-    }
-    Optional<T> loaded = loader.loadValue();
-    loaded.ifPresent(lookup.filler());
-    return loaded;
-  }
+  /**
+   * Returns the cached value, or else returns and caches that of {@code loader}. While {@code
+   * loader} runs, its reads of cached rows miss. If it reads a {@link Cache}, its value is not
+   * cached.
+   */
+  public abstract <E extends Exception> Optional<T> get(String rowKey, Loader<T, E> loader)
+      throws E;
 
   /** Returns the cached value, without a query of the database. */
   public abstract Optional<T> getIfPresent(String rowKey);

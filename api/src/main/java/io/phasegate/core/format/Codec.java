@@ -25,7 +25,10 @@ public interface Codec<T> {
     return stored.equals(encoded);
   }
 
-  /** Returns a map from field path to type description, from which the fingerprint is computed. */
+  /**
+   * Returns a map from field path to type description, from which the fingerprint is computed. The
+   * coordinator admits no new version whose codec returns an empty one.
+   */
   default Map<String, String> describeLayout() {
     return Map.of();
   }

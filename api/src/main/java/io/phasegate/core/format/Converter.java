@@ -1,23 +1,32 @@
 package io.phasegate.core.format;
 
+import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values of one version to an adjacent version. Immutable. */
 public final class Converter<S, T> {
-  final Function<S, T> function;
-  final @Nullable Merge<T> merge;
-  final boolean lossless;
-  final int revision;
+  @Internal public final Function<S, T> function;
+  @Internal public final @Nullable Merge<T> merge;
+  @Internal public final boolean lossless;
+  @Internal public final int revision;
+  @Internal public final Set<String> removablePaths;
 
   private Converter(
-      Function<S, T> function, @Nullable Merge<T> merge, boolean lossless, int revision) {
+      Function<S, T> function,
+      @Nullable Merge<T> merge,
+      boolean lossless,
+      int revision,
+      Set<String> removablePaths) {
     this.function = function;
     this.merge = merge;
     this.lossless = lossless;
     this.revision = revision;
+    this.removablePaths = removablePaths;
   }
 
   /**
@@ -25,12 +34,24 @@ public final class Converter<S, T> {
    * argument, which it does not modify.
    */
   public static <S, T> Converter<S, T> of(Function<S, T> function) {
-    return new Converter<>(function, null, false, 0);
+    return new Converter<>(function, null, false, 0, Set.of());
   }
 
   /** Replaces the built-in rule that restores the target version's residual after conversion. */
   public Converter<S, T> withMerge(Merge<T> merge) {
-    return new Converter<>(function, merge, lossless, revision);
+    return new Converter<>(function, merge, lossless, revision, removablePaths);
+  }
+
+  /**
+   * Declares that an edit after which this converter returns null for the object at {@code path}
+   * has removed that object with its hidden fields. By default they stay.
+   *
+   * @param path a field of the target type, such as {@code card} or {@code lines[].discount}
+   */
+  public Converter<S, T> withRemovableObject(String path) {
+    Set<String> paths = new HashSet<>(removablePaths);
+    paths.add(path);
+    return new Converter<>(function, merge, lossless, revision, Set.copyOf(paths));
   }
 
   /**
@@ -38,7 +59,7 @@ public final class Converter<S, T> {
    * an unkeyed list needs no merge function. A value that contradicts this fails to convert.
    */
   public Converter<S, T> declareLossless() {
-    return new Converter<>(function, merge, true, revision);
+    return new Converter<>(function, merge, true, revision, removablePaths);
   }
 
   /**
@@ -51,11 +72,12 @@ public final class Converter<S, T> {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "revision=" + revision + " must not be negative");
     }
-    return new Converter<>(function, merge, lossless, revision);
+    return new Converter<>(function, merge, lossless, revision, removablePaths);
   }
 
-  Converter<S, T> withFunction(Function<S, T> replacement) {
-    return new Converter<>(replacement, merge, lossless, revision);
+  @Internal
+  public Converter<S, T> withFunction(Function<S, T> replacement) {
+    return new Converter<>(replacement, merge, lossless, revision, removablePaths);
   }
 
   /** Combines a converted value with what the opposite conversion lost earlier. */

@@ -4,13 +4,22 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.protobuf.ByteString;
+import io.phasegate.core.Internal;
+import io.phasegate.internal.format.json.JsonComparison;
+import io.phasegate.internal.format.json.JsonDefaults;
+import io.phasegate.internal.format.json.JsonEncodings;
+import io.phasegate.internal.format.json.JsonRefinements;
+import io.phasegate.internal.format.json.JsonShapes;
+import io.phasegate.internal.format.json.JsonTrees;
+import io.phasegate.internal.format.shape.StructuredCodec;
 import java.io.IOException;
 import java.util.Map;
 
 /** Serializes a record or bean as JSON with Jackson. Immutable. */
 public final class JsonCodec<T> extends StructuredCodec<T> {
   // An unknown property stays an error, because ignoring it would discard it at the next write.
-  static final ObjectMapper DEFAULT_MAPPER =
+  @Internal
+  public static final ObjectMapper DEFAULT_MAPPER =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
@@ -43,28 +52,43 @@ public final class JsonCodec<T> extends StructuredCodec<T> {
    *
    * @param listPath for example {@code items} or {@code orders[].items}
    */
-  @Override
   public JsonCodec<T> withListKey(String listPath, String keyField) {
     return new JsonCodec<>(type, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
   }
 
   @Override
-  JsonCodec<T> withoutListKeys() {
+  @Internal
+  public JsonCodec<T> withoutListKeys() {
     return of(type, shapes.getMapper());
   }
 
   @Override
-  Map<String, String> describeRefinements() {
+  @Internal
+  public Map<String, String> describeRefinements() {
     return JsonRefinements.describeRefinements(shapes.getMapper(), type);
   }
 
-  ObjectMapper getMapper() {
+  @Internal
+  public ObjectMapper getMapper() {
     return shapes.getMapper();
   }
 
   /** Returns whether the JSON lacks some properties, depending on their values. */
-  boolean omitsProperties() {
+  @Internal
+  public boolean omitsProperties() {
     return encodings.omitsProperties();
+  }
+
+  @Internal
+  @Override
+  public StructuredCodec<T> addListKey(String listPath, String keyField) {
+    return withListKey(listPath, keyField);
+  }
+
+  @Override
+  @SuppressWarnings("RedundantOverride") // The API declares it, and the superclass is internal.
+  public Map<String, String> describeLayout() {
+    return super.describeLayout();
   }
 
   @Override
@@ -72,7 +96,8 @@ public final class JsonCodec<T> extends StructuredCodec<T> {
     return encodings.getDescriptions();
   }
 
-  JsonComparison createComparison() {
+  @Internal
+  public JsonComparison createComparison() {
     return new JsonComparison(
         new JsonTrees(shapes.getMapper().getFactory()), encodings.getPropertiesByAlias());
   }

@@ -4,6 +4,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.ExtensionRegistry;
 import com.google.protobuf.Message;
+import io.phasegate.core.Internal;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.format.merge.Trial;
+import io.phasegate.internal.format.protobuf.ProtobufExtensions;
+import io.phasegate.internal.format.protobuf.ProtobufLosses;
+import io.phasegate.internal.format.protobuf.ProtobufShapes;
+import io.phasegate.internal.format.protobuf.UnknownFields;
+import io.phasegate.internal.format.shape.StructShape;
+import io.phasegate.internal.format.shape.StructuredCodec;
+import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
@@ -17,7 +27,7 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
   private final boolean isExtendable;
   private final ExtensionRegistry extensions;
 
-  private ProtobufCodec(T defaultInstance, ProtobufShapes shapes) {
+  private ProtobufCodec(T defaultInstance, ExtensionRegistry extensions, ProtobufShapes shapes) {
     super(shapes.getShape(defaultInstance));
     this.defaultInstance = defaultInstance;
     this.shapes = shapes;
@@ -26,37 +36,58 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
             && ProtobufLosses.isPlainType(defaultInstance.getDescriptorForType(), new HashSet<>());
     this.isExtendable =
         ProtobufExtensions.isExtendable(defaultInstance.getDescriptorForType(), new HashSet<>());
-    this.extensions =
-        isExtendable
-            ? ProtobufExtensions.createRegistry(defaultInstance.getDescriptorForType())
-            : ExtensionRegistry.getEmptyRegistry();
+    this.extensions = extensions;
   }
 
+  /** Throws INVALID_ARGUMENT if the type, or a message within it, has an extension range. */
   public static <T extends Message> ProtobufCodec<T> of(T defaultInstance) {
-    return new ProtobufCodec<>(defaultInstance, new ProtobufShapes(Map.of()));
+    ProtobufCodec<T> codec = of(defaultInstance, ExtensionRegistry.getEmptyRegistry());
+    if (codec.isExtendable) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "type=%s can have proto2 extensions; declare those that this build reads with ProtobufCodec.of(defaultInstance, extensionRegistry)"
+              .formatted(defaultInstance.getDescriptorForType().getFullName()));
+    }
+    return codec;
+  }
+
+  /**
+   * Returns a codec whose reads and converters get the proto2 extensions of {@code extensions},
+   * which must not change afterwards. Any other extension is kept as an unknown field.
+   */
+  public static <T extends Message> ProtobufCodec<T> of(
+      T defaultInstance, ExtensionRegistry extensions) {
+    return new ProtobufCodec<>(defaultInstance, extensions, new ProtobufShapes(Map.of()));
   }
 
   /** Declares the key of a repeated field, as {@link JsonCodec#withListKey} does for a list. */
-  @Override
   public ProtobufCodec<T> withListKey(String listPath, String keyField) {
     return new ProtobufCodec<>(
-        defaultInstance, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
+        defaultInstance, extensions, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
   }
 
   @Override
-  ProtobufCodec<T> withoutListKeys() {
-    return of(defaultInstance);
+  @Internal
+  public ProtobufCodec<T> withoutListKeys() {
+    return of(defaultInstance, extensions);
+  }
+
+  @Internal
+  public boolean isExtendable() {
+    return isExtendable;
   }
 
   /** Returns true only if {@code payload} parses to {@code value}, which has no unknown field. */
-  boolean isKnownDecodable(Message value, ByteString payload) {
+  @Internal
+  public boolean isKnownDecodable(Message value, ByteString payload) {
     return hasPlainType
         && value.isInitialized()
         && !ProtobufLosses.mayHaveReplacedSurrogate(payload);
   }
 
   /** Returns {@code value} with the known extensions among its unknown fields parsed. */
-  Message parseExtensions(Message value) {
+  @Internal
+  public Message parseExtensions(Message value) {
     if (!isExtendable || !UnknownFields.hasAnyField((StructShape) getShape(), value)) {
       return value;
     }
@@ -70,8 +101,21 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
         value);
   }
 
-  Message.Builder createBuilder() {
+  @Internal
+  public Message.Builder createBuilder() {
     return defaultInstance.newBuilderForType();
+  }
+
+  @Internal
+  @Override
+  public StructuredCodec<T> addListKey(String listPath, String keyField) {
+    return withListKey(listPath, keyField);
+  }
+
+  @Override
+  @SuppressWarnings("RedundantOverride") // The API declares it, and the superclass is internal.
+  public Map<String, String> describeLayout() {
+    return super.describeLayout();
   }
 
   @Override

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.phasegate.internal.format.json.DirectJson;
+import io.phasegate.internal.format.json.DirectJsonCodec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -71,6 +73,20 @@ class DirectJsonCodecTest {
     }
   }
 
+  record Trimmed(String text) {
+    Trimmed {
+      text = text.trim();
+    }
+  }
+
+  record Sorted(List<String> names) {
+    Sorted {
+      names.sort(null);
+    }
+  }
+
+  record Wrapper(Trimmed trimmed) {}
+
   record Documents(Document first, Document second) {}
 
   private final Random random = new Random(1);
@@ -89,20 +105,9 @@ class DirectJsonCodecTest {
 
   @Test
   void acceptsCorruptedPayloadOnlyWithTheResultOfJackson() throws IOException {
-    byte[] syntax = "\"\\{}[],:-0019.enu ".getBytes(StandardCharsets.US_ASCII);
     int acceptedCount = 0;
     for (int index = 0; index < 100_000; index++) {
-      ByteString valid = codec.encode(generateSample());
-      int offset = random.nextInt(valid.size());
-      byte inserted =
-          random.nextBoolean() ? syntax[random.nextInt(syntax.length)] : (byte) random.nextInt();
-      ByteString corrupted =
-          valid
-              .substring(0, offset)
-              .concat(ByteString.copyFrom(new byte[] {inserted}, 0, random.nextInt(2)))
-              .concat(
-                  valid.substring(
-                      random.nextInt(20) == 0 ? valid.size() : offset + random.nextInt(2)));
+      ByteString corrupted = corruptPayload(codec.encode(generateSample()));
       Object decoded;
       try {
         decoded = codec.decode(corrupted);
@@ -113,6 +118,37 @@ class DirectJsonCodecTest {
       assertThat(decoded).isEqualTo(MAPPER.readValue(corrupted.toByteArray(), Sample.class));
     }
     assertThat(acceptedCount).isBetween(25_000, 75_000);
+  }
+
+  @Test
+  void reportsPayloadAsVerbatimOnlyIfItsValueEncodesToIt() throws IOException {
+    DirectJsonCodec parts = (DirectJsonCodec) createCodec(Part.class);
+    int verbatimCount = 0;
+    for (int index = 0; index < 100_000; index++) {
+      ByteString payload =
+          corruptPayload(parts.encode(new Part(generateText(), (int) generateNumber(), null)));
+      DirectJsonCodec.Decoded decoded;
+      try {
+        decoded = parts.decodeAndCompare(payload);
+      } catch (UnsupportedOperationException leftToJackson) {
+        continue;
+      }
+      if (decoded.isVerbatim()) {
+        verbatimCount++;
+        assertThat(MAPPER.writeValueAsBytes(decoded.value())).isEqualTo(payload.toByteArray());
+      }
+    }
+    assertThat(verbatimCount).isGreaterThan(10_000);
+  }
+
+  @Test
+  void reportsNoPayloadAsVerbatimThatConstructorOrEncodingChanges() throws IOException {
+    assertThat(isVerbatim(Wrapper.class, "{'trimmed':{'text':'\u00e9'}}")).isTrue();
+    assertThat(isVerbatim(Wrapper.class, "{'trimmed':{'text':' a'}}")).isFalse();
+    assertThat(isVerbatim(Trimmed.class, "{'text':'\ud83d\ude00'}")).isFalse();
+    assertThat(isVerbatim(Trimmed.class, "{'text':'a\\/'}")).isFalse();
+    assertThat(isVerbatim(Sorted.class, "{'names':['b','a']}")).isFalse();
+    assertThat(isVerbatim(Part.class, "{'name':'','count':-0,'flag':null}")).isFalse();
   }
 
   @Test
@@ -164,8 +200,26 @@ class DirectJsonCodecTest {
         .allSatisfy(type -> assertThat(createCodec(type)).isSameAs(NO_FALLBACK));
   }
 
+  private static boolean isVerbatim(Class<?> type, String json) throws IOException {
+    return ((DirectJsonCodec) createCodec(type))
+        .decodeAndCompare(ByteString.copyFromUtf8(json.replace('\'', '"')))
+        .isVerbatim();
+  }
+
   private static Codec<Object> createCodec(Class<?> type) {
     return DirectJsonCodec.createCodec(MAPPER, MAPPER.constructType(type), NO_FALLBACK);
+  }
+
+  private ByteString corruptPayload(ByteString valid) {
+    byte[] syntax = "\"\\{}[],:-0019.enu ".getBytes(StandardCharsets.US_ASCII);
+    int offset = random.nextInt(valid.size());
+    byte inserted =
+        random.nextBoolean() ? syntax[random.nextInt(syntax.length)] : (byte) random.nextInt();
+    return valid
+        .substring(0, offset)
+        .concat(ByteString.copyFrom(new byte[] {inserted}, 0, random.nextInt(2)))
+        .concat(
+            valid.substring(random.nextInt(20) == 0 ? valid.size() : offset + random.nextInt(2)));
   }
 
   private Sample generateSample() {

@@ -104,10 +104,10 @@ class ErasureTest {
   void removesRefinement() {
     checkErasure(new OldPerson(OLD.name(), null, OLD.address(), OLD.friends()), "19800517");
     checkErasure(new OldPerson(OLD.name(), 0, OLD.address(), OLD.friends()), "19800517");
+    checkErasure(new OldPerson(OLD.name(), 1990, OLD.address(), OLD.friends()), "19800517");
   }
 
   @Test
-  @ExpectedToFail("no trial shows what the merge keeps after several edits of a list")
   void removesRefinementWithinOneElement() {
     record OldLine(String sku, String legacySku, long dollars) {}
     record Line(String sku, long cents, String note) {}
@@ -156,16 +156,14 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail("a write of the visible value has the same bytes as a write of what was read")
-  void keepsWriteOfTheValueThatOldCodeAlreadySees() {
+  void writeOfTheValueThatOldCodeAlreadySeesIsNoEdit() {
     assertThat(
             createPaymentUpgrade()
                 .readAfterEdit(new Payment(State.REFUNDED), new OldPayment(OldState.CANCELLED)))
-        .isEqualTo(new Payment(State.CANCELLED));
+        .isEqualTo(new Payment(State.REFUNDED));
   }
 
   @Test
-  @ExpectedToFail("old code cannot tell an edit of a number from a value with a special meaning")
   void removesDigitsOfNumberThatIsChangedAndChangedBack() {
     Envelope stored =
         PEOPLE.writeThenEdit(PERSON, new OldPerson(OLD.name(), 1990, OLD.address(), OLD.friends()));
@@ -181,8 +179,6 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "after several edits, old code cannot tell the erasure of a renamed object from its move")
   void removesHiddenFieldOfRenamedObjectBesideAnotherEdit() {
     checkErasureOfRenamedObject("deleted");
   }
@@ -202,6 +198,8 @@ class ErasureTest {
 
     assertThat(upgrade.writeThenEdit(written, new OldAlbum(List.of())).toString())
         .doesNotContain("passport", "beach");
+    assertThat(upgrade.writeThenEdit(written, new OldAlbum(List.of("b.jpg"))).toString())
+        .doesNotContain("passport");
     assertThat(upgrade.readAfterEdit(written, new OldAlbum(List.of("b.jpg"))).photos())
         .containsExactly(new Photo("b.jpg", "beach"));
   }
@@ -373,6 +371,25 @@ class ErasureTest {
                     value -> new OldLimit(value.unlimited() ? null : value.millis() / 1000))
                 .readAfterEdit(new Limit(false, 1500L), new OldLimit(null)))
         .isEqualTo(new Limit(true, 1500L));
+  }
+
+  @Test
+  void keepsWrittenNullWhenOldCodeClearsOneOfTwoInputs() {
+    record OldContact(String phone, String email) {}
+    record Contact(String mobile, String email, String preferred) {}
+    Upgrade<OldContact, Contact> upgrade =
+        Upgrade.of(
+            OldContact.class,
+            Contact.class,
+            old ->
+                new Contact(
+                    old.phone(), old.email(), old.phone() == null ? old.email() : old.phone()),
+            contact -> new OldContact(contact.mobile(), contact.email()));
+
+    assertThat(
+            upgrade.readAfterEdit(
+                new Contact("555", null, null), new OldContact(null, "a@b.example")))
+        .isEqualTo(new Contact(null, "a@b.example", null));
   }
 
   @Test

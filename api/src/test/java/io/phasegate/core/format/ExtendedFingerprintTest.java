@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import io.phasegate.internal.format.identity.Layouts;
 import io.phasegate.internal.spi.LayoutComparison;
 import io.phasegate.protocol.VersionLayout;
 import java.math.BigDecimal;

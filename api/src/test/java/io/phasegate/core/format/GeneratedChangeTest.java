@@ -10,16 +10,13 @@ import io.phasegate.core.format.GeneratedOrderType.Photo;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
 import java.lang.reflect.Constructor;
-import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,12 +36,7 @@ class GeneratedChangeTest {
       source.append(GeneratedOrderType.createSource("Old" + index, 1, index % 4, typeRandom));
       source.append(GeneratedOrderType.createSource("New" + index, 2, index % 4, typeRandom));
     }
-    Path file = Files.writeString(directory.resolve("Types.java"), source);
-    assertThat(
-            ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", file.toString()))
-        .isZero();
-    try (URLClassLoader loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+    try (URLClassLoader loader = GeneratedSources.compileSource(directory, source)) {
       for (int index = 0; index < TYPE_COUNT; index++) {
         new History(loader, index).runHistory();
       }

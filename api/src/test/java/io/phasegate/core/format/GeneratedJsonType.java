@@ -1,5 +1,7 @@
 package io.phasegate.core.format;
 
+import io.phasegate.internal.format.shape.CollectionShape;
+import io.phasegate.internal.format.shape.StructuredCodec;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;

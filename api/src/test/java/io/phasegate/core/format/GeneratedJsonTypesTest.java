@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.format.json.JsonTrees;
 import io.phasegate.protocol.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;

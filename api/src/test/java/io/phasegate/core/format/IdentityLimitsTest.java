@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.phasegate.internal.spi.BuildCompatibility;
 import io.phasegate.protocol.ConverterIdentity;
+import io.phasegate.protocol.VersionLayout;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs in which two builds differ in code that the library can only run. */
+/** Builds that differ in code that the library can only run. */
 class IdentityLimitsTest {
   record OldShop(String country) {}
 
@@ -29,29 +29,34 @@ class IdentityLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no sample has that value", withExceptions = AssertionError.class)
-  void distinguishesConvertersThatDifferOnOneValue() {
-    assertThat(
-            BuildCompatibility.areEquivalent(
-                computeIdentity(country -> "USD"),
-                computeIdentity(country -> "Norway".equals(country) ? "NOK" : "USD")))
-        .isFalse();
+  void convertersThatDifferOnOneValueNeedARevision() {
+    ConverterIdentity original = computeIdentity(country -> "USD", 0);
+    UnaryOperator<String> corrected = country -> "Norway".equals(country) ? "NOK" : "USD";
+
+    assertThat(BuildCompatibility.areEquivalent(original, computeIdentity(corrected, 0))).isTrue();
+    assertThat(BuildCompatibility.areEquivalent(original, computeIdentity(corrected, 1))).isFalse();
   }
 
   @Test
-  @ExpectedToFail(value = "an opaque codec shows no layout", withExceptions = AssertionError.class)
-  void distinguishesOpaqueCodecsWithoutDescribedLayout() {
-    assertThat(Format.define("shop", 1, new DelimitedCodec(";")).getCapability())
-        .isNotEqualTo(Format.define("shop", 1, new DelimitedCodec(",")).getCapability());
+  void marksOpaqueCodecWithoutALayoutForTheCoordinator() {
+    assertThat(getLayout(new DelimitedCodec(";")).getIsUndescribed()).isTrue();
+    assertThat(getLayout(JsonCodec.of(Shop.class)).getIsUndescribed()).isFalse();
   }
 
-  private static ConverterIdentity computeIdentity(UnaryOperator<String> getCurrency) {
-    return Upgrade.of(
-            OldShop.class,
-            Shop.class,
-            old -> new Shop(old.country(), getCurrency.apply(old.country())),
-            shop -> new OldShop(shop.country()))
-        .newBuild()
+  private static VersionLayout getLayout(Codec<Shop> codec) {
+    return Format.define("shop", 1, codec).getCapability().getVersions(0);
+  }
+
+  private static ConverterIdentity computeIdentity(
+      UnaryOperator<String> getCurrency, int revision) {
+    return Format.define("shop", 1, JsonCodec.of(OldShop.class))
+        .addVersion(
+            2,
+            JsonCodec.of(Shop.class),
+            Converter.<OldShop, Shop>of(
+                    old -> new Shop(old.country(), getCurrency.apply(old.country())))
+                .withRevision(revision),
+            Converter.of(shop -> new OldShop(shop.country())))
         .getCapability()
         .getVersions(1)
         .getConverter();

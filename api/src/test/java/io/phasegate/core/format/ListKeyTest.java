@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.format.merge.Residuals;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.protocol.Envelope;
@@ -124,7 +125,7 @@ class ListKeyTest {
   }
 
   @Test
-  @ExpectedToFail("a residual of release 0.2.0 does not name the key of its paths")
+  @ExpectedToFail("the first build after release 0.2.0 has no registered key to be compared with")
   void mergesReleasedResidualOfOneElementOfBuildWithAnotherKey() {
     Cart written = new Cart(CART.lines().subList(0, 1));
     Envelope stored =
@@ -138,14 +139,24 @@ class ListKeyTest {
   }
 
   @Test
-  void refusesToReadOrConvertReleasedResidualOfBuildWithAnotherKey() {
+  void declaresItsKeysToTheCoordinator() {
+    assertThat(
+            createUpgrade("sku", line -> null)
+                .newBuild()
+                .getCapability()
+                .getVersions(1)
+                .getListKeysMap())
+        .isEqualTo(Map.of("lines", "sku"));
+  }
+
+  @Test
+  void refusesToConvertReleasedResidualOfBuildWithAnotherKey() {
     Format<Cart> earlier = createUpgrade("sku", line -> null).newBuild();
     Format<Cart> hotfix = createUpgrade("offerId", line -> null).newBuild();
     Envelope stored = Upgrade.toReleasedForm(earlier.encode(CART, States.ONLY_V1, null));
 
     for (Runnable operation :
         List.<Runnable>of(
-            () -> hotfix.decode(stored),
             () -> hotfix.convert(stored, States.SWITCHED),
             () -> hotfix.convertForStaging(stored, States.CONTRACTED))) {
       assertThatThrownBy(operation::run)
@@ -162,7 +173,6 @@ class ListKeyTest {
   }
 
   @Test
-  @ExpectedToFail("that record has the bytes of one whose build has changed its key")
   void readsReleasedListWhoseElementsAllNameTheOnesThatTheyReplaced() {
     Upgrade<OldCart, Cart> upgrade = createUpgrade("sku", line -> null);
     OldCart edited =
@@ -170,7 +180,14 @@ class ListKeyTest {
             mapElements(CART.lines(), line -> new OldLine("new-" + line.sku(), line.sku(), 1)));
     Envelope stored = Upgrade.toReleasedForm(upgrade.writeThenEdit(CART, edited));
 
-    assertThat(upgrade.newBuild().decode(stored).lines()).hasSameSizeAs(CART.lines());
+    Cart read = upgrade.newBuild().decode(stored);
+
+    assertThat(read.lines())
+        .containsExactly(
+            new Line(null, "new-lamp", "lamp", 1, ""), new Line(null, "new-mug", "mug", 1, ""));
+    Envelope updated = upgrade.newBuild().encode(read, States.ONLY_V1, stored);
+    assertThat(upgrade.newBuild().decode(upgrade.newBuild().convert(updated, States.CONTRACTED)))
+        .isEqualTo(read);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.phasegate.protocol.Envelope;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -13,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The merge gives an element of a long list the result that it has in a short one. */
 class LongListTest {
@@ -207,6 +207,38 @@ class LongListTest {
         .isEqualTo(new Grid(5, 1, 2, 3, 4, 0, 5, 6, 7, 8));
   }
 
+  @Test
+  void dropsFlagsThatEachElementUnmasksInLessThanQuadraticTime() {
+    record OldMember(int id, String role) {}
+    record Member(int id, boolean admin, boolean editor) {}
+    record OldTeam(List<OldMember> members) {}
+    record Team(List<Member> members) {}
+    int size = 500;
+    AtomicLong convertedCount = new AtomicLong();
+    Function<OldMember, Member> up =
+        old -> new Member(old.id(), "admin".equals(old.role()), "editor".equals(old.role()));
+    Function<Member, OldMember> down =
+        member -> {
+          convertedCount.incrementAndGet();
+          return new OldMember(
+              member.id(), member.admin() ? "admin" : member.editor() ? "editor" : "user");
+        };
+    Upgrade<OldTeam, Team> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldTeam.class).withListKey("members", "id"),
+            JsonCodec.of(Team.class).withListKey("members", "id"),
+            old -> new Team(mapElements(old.members(), up)),
+            team -> new OldTeam(mapElements(team.members(), down)));
+    Envelope stored =
+        upgrade.writeThenEdit(
+            new Team(createList(size, id -> new Member(id, true, true))),
+            new OldTeam(createList(size, id -> new OldMember(id, "user"))));
+    convertedCount.set(0);
+
+    assertThat(upgrade.newBuild().decode(stored).members()).noneMatch(Member::editor);
+    assertThat(convertedCount).hasValueLessThan(size * size / 2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {20, 600})
   void keepsReferencesBesideManyThatAnEditMadeInvalid(int size) {
@@ -219,9 +251,6 @@ class LongListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the search ends after a bounded number of trials that restore nothing",
-      withExceptions = AssertionError.class)
   void keepsReferencesAfterHundredsThatAnEditMadeInvalid() {
     checkReferencesAfterEdit(600, id -> id < 300);
   }

@@ -3,11 +3,15 @@ package io.phasegate.core.format;
 import static io.phasegate.core.format.Upgrade.mapElements;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.phasegate.internal.format.merge.FieldDiff;
+import io.phasegate.internal.protocol.EnumSource;
+import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hidden field that an edit makes visible does not undo that edit. */
 class MaskedFieldTest {
@@ -86,16 +90,24 @@ class MaskedFieldTest {
   }
 
   @Test
-  @ExpectedToFail("a residual of release 0.2.0 is the same after a demotion by old code")
-  void restoresReleasedFlagThatAConverterWithoutRevisionOmitted() {
+  void restoresReleasedFlagIfTheCorrectionHasARevision() {
     Envelope stored =
         createUpgrade(Role.USER)
             .newBuild()
             .encode(new Account("Ann", false, true), States.ONLY_V1, null);
 
-    assertThat(
-            createUpgrade(Role.EDITOR).newBuild().decode(Upgrade.toReleasedForm(stored)).editor())
-        .isTrue();
+    // The coordinator refuses this correction without a revision.
+    Format<Account> corrected =
+        createUpgrade(Role.USER)
+            .oldBuild()
+            .addVersion(
+                2,
+                JsonCodec.of(Account.class),
+                Converter.of(MaskedFieldTest::convertUp),
+                Converter.<Account, OldAccount>of(account -> convertDown(account, Role.EDITOR))
+                    .withRevision(1));
+
+    assertThat(corrected.decode(Upgrade.toReleasedForm(stored)).editor()).isTrue();
   }
 
   @Test
@@ -289,10 +301,7 @@ class MaskedFieldTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a residual has no checksum of a text, which would outlive its erasure",
-      withExceptions = AssertionError.class)
-  void keepsEditOfATextAndANumberThatMaskedAFlagTogether() {
+  void keepsEditOfATextAndANumberThatMaskedAFlagTogether() throws IOException {
     record OldUser(String role, int level) {}
     record User(boolean admin, boolean editor, int level) {}
     Upgrade<OldUser, User> upgrade =
@@ -307,6 +316,11 @@ class MaskedFieldTest {
 
     assertThat(upgrade.readAfterEdit(new User(true, true, 3), new OldUser("user", 0)).editor())
         .isFalse();
+    Envelope erased = upgrade.writeThenEdit(new User(true, true, 3), new OldUser("deleted", 3));
+    assertThat(ResidualData.parseFrom(erased.getResiduals(0).getData()).getFlagSourcesList())
+        .isNotEmpty()
+        .extracting(EnumSource::getChecksum)
+        .doesNotContain(FieldDiff.computeChecksum(ByteString.copyFromUtf8("\"admin\"")));
   }
 
   @Test

@@ -10,11 +10,11 @@ import io.phasegate.protocol.Envelope;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProtobufExtensionTest {
-  private static final Format<Parcel> FORMAT =
-      Format.define("parcel", 1, ProtobufCodec.of(Parcel.getDefaultInstance()));
+  private static final ProtobufCodec<Parcel> CODEC =
+      ProtobufCodec.of(Parcel.getDefaultInstance(), createRegistry());
+  private static final Format<Parcel> FORMAT = Format.define("parcel", 1, CODEC);
 
   @Test
   void storesTheEditOfAnExtensionThatWasReadAsAnUnknownField() throws IOException {
@@ -28,9 +28,7 @@ class ProtobufExtensionTest {
     edited.setExtension(ExtensionMessages.grams, 2).addExtension(ExtensionMessages.labels, "cold");
     edited.setParts(0, edited.getParts(0).toBuilder().setExtension(ExtensionMessages.grams, 3));
 
-    ExtensionRegistry registry = ExtensionRegistry.newInstance();
-    ExtensionMessages.registerAllExtensions(registry);
-    Parcel read = Parcel.parseFrom(writeAndRead(edited).toByteString(), registry);
+    Parcel read = Parcel.parseFrom(writeAndRead(edited).toByteString(), createRegistry());
 
     assertThat(read.getExtension(ExtensionMessages.grams)).isEqualTo(2);
     assertThat(read.getExtension(ExtensionMessages.labels))
@@ -99,7 +97,7 @@ class ProtobufExtensionTest {
     Format<Parcel> upgraded =
         FORMAT.addVersion(
             2,
-            ProtobufCodec.of(Parcel.getDefaultInstance()),
+            CODEC,
             old -> Parcel.newBuilder().setId(old.getId()).addAllParts(old.getPartsList()).build(),
             value ->
                 Parcel.newBuilder().setId(value.getId()).addAllParts(value.getPartsList()).build());
@@ -127,14 +125,66 @@ class ProtobufExtensionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a descriptor does not name the files that import it",
-      withExceptions = AssertionError.class)
   void readsExtensionThatAnotherFileDeclares() {
     assertThat(
             writeAndRead(Parcel.newBuilder().setExtension(CustomsMessages.tariff, "tea"))
                 .getExtension(CustomsMessages.tariff))
         .isEqualTo("tea");
+  }
+
+  @Test
+  void refusesExtendableTypeWithoutARegistry() {
+    assertThatThrownBy(() -> ProtobufCodec.of(Parcel.getDefaultInstance()))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "Parcel", "extensionRegistry");
+  }
+
+  @Test
+  void keepsExtensionThatTheRegistryLacks() {
+    Format<Parcel> unaware =
+        Format.define(
+            "parcel",
+            1,
+            ProtobufCodec.of(Parcel.getDefaultInstance(), ExtensionRegistry.getEmptyRegistry()));
+    Parcel written = Parcel.newBuilder().setExtension(CustomsMessages.tariff, "tea").build();
+    Envelope stored = FORMAT.encode(written, States.ONLY_V1, null);
+
+    assertThat(FORMAT.decode(unaware.encode(unaware.decode(stored), States.ONLY_V1, stored)))
+        .isEqualTo(written);
+  }
+
+  @Test
+  void passesExtensionsToAConverter() {
+    Format<Parcel> upgraded =
+        FORMAT.addVersion(
+            2,
+            CODEC,
+            old ->
+                old.toBuilder()
+                    .setId(old.getId() + old.getExtension(CustomsMessages.tariff))
+                    .build(),
+            value ->
+                value.toBuilder()
+                    .setId(value.getId().replace(value.getExtension(CustomsMessages.tariff), ""))
+                    .build());
+    Parcel old =
+        Parcel.newBuilder()
+            .setId("box-")
+            .setExtension(CustomsMessages.tariff, "tea")
+            .addExtension(ExtensionMessages.labels, "fragile")
+            .build();
+    Parcel expected = old.toBuilder().setId("box-tea").build();
+    Envelope stored = FORMAT.encode(old, States.ONLY_V1, null);
+
+    assertThat(upgraded.decode(stored)).isEqualTo(expected);
+    assertThat(upgraded.decode(upgraded.convert(stored, States.CONTRACTED))).isEqualTo(expected);
+    assertThat(FORMAT.decode(upgraded.encode(expected, States.ONLY_V1, stored))).isEqualTo(old);
+  }
+
+  private static ExtensionRegistry createRegistry() {
+    ExtensionRegistry registry = ExtensionRegistry.newInstance();
+    ExtensionMessages.registerAllExtensions(registry);
+    CustomsMessages.registerAllExtensions(registry);
+    return registry;
   }
 
   private static Parcel writeAndRead(Parcel.Builder parcel) {

@@ -16,10 +16,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 
 /**
  * Compares random histories of writes, switches, backfills and rollbacks with {@link OrderModel}.
  */
+@Tag("slow")
 class RandomHistoryTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final List<Class<?>> RECORD_TYPES =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.phasegate.internal.format.identity.Layouts;
 import io.phasegate.internal.spi.BuildCompatibility;
 import io.phasegate.internal.spi.LayoutComparison;
 import io.phasegate.protocol.VersionLayout;

@@ -4,8 +4,10 @@ import static io.phasegate.core.format.Upgrade.mapElements;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ExtensionRegistry;
 import com.google.protobuf.UnknownFieldSet;
 import io.phasegate.core.format.ExtensionMessages.Parcel;
+import io.phasegate.internal.format.protobuf.UnknownFields;
 import io.phasegate.protocol.Envelope;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +15,6 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A converter that sorts undoes no edit, and moves no field to another element. */
 class ReorderingConverterTest {
@@ -79,7 +80,6 @@ class ReorderingConverterTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the hidden end replaces it", withExceptions = AssertionError.class)
   void keepsEditThatReversesTheOrderOfTwoSwappedFields() {
     record Range(int from, int to) {}
     UnaryOperator<Range> orderEnds =
@@ -91,8 +91,23 @@ class ReorderingConverterTest {
   }
 
   @Test
+  void keepsEditToAValueThatTheConverterNeverGives() {
+    record Stock(int count, int reserved) {}
+    Upgrade<Stock, Stock> upgrade =
+        Upgrade.of(
+            Stock.class,
+            Stock.class,
+            old -> old,
+            stock -> new Stock(stock.count(), Math.min(stock.count(), stock.reserved())));
+
+    assertThat(upgrade.readAfterEdit(new Stock(5, 9), new Stock(5, 7))).isEqualTo(new Stock(5, 7));
+    assertThat(upgrade.readAfterEdit(new Stock(5, 9), new Stock(5, 5))).isEqualTo(new Stock(5, 9));
+  }
+
+  @Test
   void refusesToMoveUnknownFieldBetweenElementsThatDifferOnlyInANestedMessage() {
-    ProtobufCodec<Parcel> codec = ProtobufCodec.of(Parcel.getDefaultInstance());
+    ProtobufCodec<Parcel> codec =
+        ProtobufCodec.of(Parcel.getDefaultInstance(), ExtensionRegistry.getEmptyRegistry());
     UnaryOperator<Parcel> reverseParts =
         parcel ->
             Parcel.newBuilder()

@@ -9,6 +9,8 @@ import io.phasegate.core.format.OrderMessages.Wallet;
 import io.phasegate.core.format.Orders.Contact;
 import io.phasegate.core.format.Orders.Item;
 import io.phasegate.core.format.Orders.ItemV1;
+import io.phasegate.internal.format.identity.ValueDigests;
+import io.phasegate.internal.format.merge.Residuals;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.WrittenDefault;
 import io.phasegate.protocol.Envelope;

@@ -3,6 +3,7 @@ package io.phasegate.core.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.internal.format.merge.Residuals;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.protocol.Envelope;

@@ -16,6 +16,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
+import io.phasegate.internal.format.json.JsonTrees;
 import io.phasegate.protocol.Envelope;
 import java.io.IOException;
 import java.math.BigDecimal;

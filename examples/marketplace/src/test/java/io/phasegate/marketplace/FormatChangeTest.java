@@ -1,10 +1,13 @@
 package io.phasegate.marketplace;
 
+import io.phasegate.marketplace.change.V2ToV3;
 import io.phasegate.marketplace.release.ReleaseV1V2;
 import io.phasegate.marketplace.release.ReleaseV1V2V3;
 import io.phasegate.marketplace.release.ReleaseV2V3;
 import io.phasegate.marketplace.v1.FormatsV1;
 import io.phasegate.marketplace.v2.FormatsV2;
+import io.phasegate.marketplace.v2.LoginV2;
+import io.phasegate.marketplace.v3.LoginV3;
 import io.phasegate.testkit.Build;
 import io.phasegate.testkit.FormatExtension;
 import io.phasegate.testkit.FormatTester;
@@ -23,6 +26,13 @@ class FormatChangeTest {
   @Test
   void changesFromV2ToV3(FormatTester tester) {
     checkChanges(tester, FormatsV2.FORMATS, ReleaseV2V3.FORMATS);
+  }
+
+  @Test
+  void changesLoginFromV2ToV3(FormatTester tester) {
+    tester.checkChange(
+        Build.of(FormatsV2.FORMATS.login(), LoginV2.class),
+        Build.of(V2ToV3.addLoginVersion(FormatsV2.FORMATS.login()), LoginV3.class));
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.phasegate.core.Internal;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.internal.config.Placement;
 import io.phasegate.internal.membership.DirectLinks;
 import io.phasegate.internal.membership.Links;
 import io.phasegate.internal.membership.PeerChecker;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * A transport that records which store nodes a process has called. An application opens its stores
@@ -31,14 +33,16 @@ public final class TrackingTransport extends ForwardingTransport {
 
   public TrackingTransport(ClusterConfig cluster, Transport delegate) {
     super(delegate);
-    List<NodeConfig> nodes =
-        cluster.stores().values().stream().flatMap(store -> store.nodes().stream()).toList();
+    Supplier<List<NodeConfig>> nodes =
+        delegate
+            .getPlacement()
+            .deriveFromNodes(entries -> Placement.of(cluster, entries).listNodes());
     Links directLinks =
         new DirectLinks(
             delegate,
             nodes,
             address -> Optional.ofNullable(usedChannels.get(address)),
-            nodes.stream().filter(node -> !isRouted(node.address())).toList());
+            () -> nodes.get().stream().filter(node -> !isRouted(node.address())).toList());
     this.peerChecker =
         delegate instanceof RoutedLinks routedLinks
             ? new PeerChecker(routedLinks).withLinks(directLinks)

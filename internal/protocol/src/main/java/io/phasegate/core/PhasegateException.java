@@ -71,7 +71,7 @@ public final class PhasegateException extends RuntimeException {
   /** Returns whether the unchanged request can succeed later. */
   public boolean isRetryable() {
     return switch (getCode()) {
-      case UNAVAILABLE, TIMEOUT, OVERLOADED, NOT_LEADER, LAGGING -> true;
+      case UNAVAILABLE, TIMEOUT, OVERLOADED, DISK_FULL, NOT_LEADER, LAGGING -> true;
       default -> false;
     };
   }

@@ -8,6 +8,7 @@ import io.phasegate.internal.membership.LinkKeepalive;
 import io.phasegate.internal.membership.SessionMethods;
 import io.phasegate.internal.protocol.ForwardRequest;
 import io.phasegate.internal.routing.RelayMethods;
+import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
@@ -15,18 +16,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's route to one node. If calls stay unanswered, the node is pinged on the current
- * route, then through the alternate relays. The route changes only once the node has answered on
- * another, so a node that is down moves no traffic. Thread-safe.
+ * route, then through the alternate relays, and then through each further relay in turn. The route
+ * changes only once the node has answered on another, so a node that is down moves no traffic.
+ * Thread-safe.
  */
 final class NodeRoute {
   private static final int DEFAULT_INDEX = 0;
+  private static final int FURTHER_INDEX = -1;
   private static final Duration MAX_SILENCE = Duration.ofMillis(250);
   private static final Duration PING_TIMEOUT = Duration.ofMillis(750);
 
@@ -36,19 +43,33 @@ final class NodeRoute {
   private final Environment environment;
   private final RelayGroup group;
   private final String address;
+  private final List<Supplier<RpcChannel>> furtherRelays;
+  private final FurtherRelayPacer pacer;
+  private final AtomicInteger furtherAttemptCount = new AtomicInteger();
   private final AtomicBoolean checking = new AtomicBoolean();
   private final AtomicLong callCount = new AtomicLong();
   private final Map<Long, CompletableFuture<?>> pendingCalls = new ConcurrentHashMap<>();
 
-  /** An index of {@link RelayGroup#getRoutes}. */
+  /** An index of {@link RelayGroup#getRoutes}, or {@link #FURTHER_INDEX}. */
   private volatile int routeIndex = DEFAULT_INDEX;
+
+  /** The connection to the further relay that has last reached the node. */
+  private volatile @Nullable RpcChannel furtherChannel;
 
   /** Whether the node has delivered no response since the latest call. */
   private volatile boolean silent;
 
   private volatile long searchDelayNanos = MAX_SILENCE.toNanos();
 
-  NodeRoute(Environment environment, RelayGroup group, Address address) {
+  /** Each of {@code furtherRelays} opens a new connection. */
+  NodeRoute(
+      Environment environment,
+      RelayGroup group,
+      Address address,
+      List<Supplier<RpcChannel>> furtherRelays,
+      FurtherRelayPacer pacer) {
+    this.furtherRelays = furtherRelays;
+    this.pacer = pacer;
     this.environment = environment;
     this.group = group;
     this.address = address.toString();
@@ -67,7 +88,7 @@ final class NodeRoute {
         index == DEFAULT_INDEX
             ? group.call(
                 RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout)
-            : callThrough(index, method, request, timeout);
+            : callThrough(getChannel(index), method, request, timeout);
     long callNumber = callCount.incrementAndGet();
     pendingCalls.put(callNumber, response);
     response.whenComplete(
@@ -81,12 +102,49 @@ final class NodeRoute {
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callThrough(
-      int index, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return group
-        .getRoutes()
-        .get(index)
-        .get()
-        .call(RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout);
+      RpcChannel relay, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return relay.call(
+        RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout);
+  }
+
+  private RpcChannel getChannel(int index) {
+    return index == FURTHER_INDEX
+        ? Objects.requireNonNull(furtherChannel)
+        : group.getRoutes().get(index).get();
+  }
+
+  /** Moves the calls to the next further relay if only that reaches the node. */
+  void tryFurtherRelay() {
+    if (!silent || group.isClosed()) {
+      return;
+    }
+    RpcChannel candidate =
+        furtherRelays
+            .get(Math.floorMod(furtherAttemptCount.getAndIncrement(), furtherRelays.size()))
+            .get();
+    callThrough(
+            candidate,
+            SessionMethods.CHECK_PEER,
+            Empty.getDefaultInstance(),
+            RelayGroup.CANDIDATE_TIMEOUT)
+        .thenCompose(response -> pingNode(routeIndex))
+        .whenComplete(
+            (isCurrentRouteAlive, error) -> {
+              if (error == null && !isCurrentRouteAlive && !group.isClosed()) {
+                closeFurtherChannel();
+                furtherChannel = candidate;
+                selectRoute(FURTHER_INDEX);
+              } else {
+                candidate.close();
+              }
+            });
+  }
+
+  void closeFurtherChannel() {
+    RpcChannel channel = furtherChannel;
+    if (channel != null) {
+      channel.close();
+    }
   }
 
   private ForwardRequest wrapRequest(
@@ -112,6 +170,9 @@ final class NodeRoute {
             ? MAX_SILENCE.toNanos()
             : Math.min(2 * searchDelayNanos, MAX_SEARCH_DELAY.toNanos());
     checking.set(false);
+    if (!answered && !furtherRelays.isEmpty()) {
+      pacer.requestAttempt(this);
+    }
     if (silent && !pendingCalls.isEmpty() && !group.isClosed()) {
       scheduleCheck();
     }
@@ -177,7 +238,8 @@ final class NodeRoute {
   }
 
   private CompletableFuture<Boolean> pingNode(int index) {
-    return callThrough(index, SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), PING_TIMEOUT)
+    return callThrough(
+            getChannel(index), SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), PING_TIMEOUT)
         .handle(
             (response, error) -> {
               if (error == null && index == routeIndex) {

@@ -33,7 +33,7 @@ final class RelayGroup implements AutoCloseable {
   private static final Duration CHECK_TIMEOUT = Duration.ofMillis(750);
 
   /** Includes connecting and the TLS handshake. */
-  private static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(3);
 
   /** After this many candidates have timed out, a whole zone is likely to be unreachable. */
   private static final int QUICK_ATTEMPT_COUNT = 4;

@@ -7,6 +7,8 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.config.Placement;
+import io.phasegate.internal.config.PlacementEntries;
 import io.phasegate.internal.membership.RoutedLinks;
 import io.phasegate.internal.membership.SessionMethods;
 import io.phasegate.internal.protocol.LinkCheck;
@@ -26,15 +28,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * An application's transport that reaches the store nodes of the cluster file through relays, if
- * the cluster has any. Every other address, such as a coordinator's, is called directly.
+ * An application's transport that reaches the store nodes through relays, if the cluster has any.
+ * Every other address, such as a coordinator's, is called directly.
  *
  * <p>The backfill's batches also go directly. A worker uses only as many links as it has leases,
  * and its bytes would saturate the relays.
@@ -48,9 +52,15 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
   /** Bounds the peers that a machine gains while a node is down. */
   private static final int ALTERNATE_COUNT = 3;
 
+  private record Routes(Map<Address, NodeRoute> byAddress, List<GroupLinks> groupLinks) {}
+
   private final List<RelayGroup> groups = new ArrayList<>();
-  private final List<GroupLinks> groupLinks = new ArrayList<>();
-  private final Map<Address, NodeRoute> routesByAddress = new LinkedHashMap<>();
+  private final List<Function<Address, NodeRoute>> routeFactories = new ArrayList<>();
+
+  /** Keeps the routes of former nodes, whose channels may still be open. */
+  private final Map<Address, NodeRoute> allRoutes = new ConcurrentHashMap<>();
+
+  private final Supplier<Routes> routes;
   private final ChannelPool alternateChannels;
   private final AtomicInteger announcementCount = new AtomicInteger();
 
@@ -65,6 +75,7 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
     super(delegate);
     alternateChannels = new ChannelPool(delegate);
     RelayConfig relay = cluster.relay();
+    FurtherRelayPacer pacer = new FurtherRelayPacer(environment);
     for (int index = 0; index < Math.min(relay.groupCount(), relay.nodes().size()); index++) {
       List<Supplier<RpcChannel>> alternates = new ArrayList<>();
       for (NodeConfig alternate : selectAlternates(relay, index, affinity)) {
@@ -77,13 +88,33 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
               selectRelays(relay, index, affinity, new Random(environment.nextRandomLong())),
               alternates);
       groups.add(group);
-      List<NodeConfig> nodes = cluster.listRelayedNodes(index);
-      groupLinks.add(new GroupLinks(index, nodes, group.getRoutes()));
-      nodes.forEach(
-          node ->
-              routesByAddress.put(
-                  node.address(), new NodeRoute(environment, group, node.address())));
+      List<Supplier<RpcChannel>> furtherRelays = new ArrayList<>();
+      for (NodeConfig further : selectFurtherRelays(relay, index, affinity)) {
+        furtherRelays.add(() -> delegate.openChannel(further.address()));
+      }
+      routeFactories.add(
+          address -> new NodeRoute(environment, group, address, furtherRelays, pacer));
     }
+    routes = delegate.getPlacement().deriveFromNodes(entries -> createRoutes(cluster, entries));
+  }
+
+  private Routes createRoutes(ClusterConfig cluster, PlacementEntries entries) {
+    Map<Address, NodeRoute> routesByAddress = new LinkedHashMap<>();
+    List<GroupLinks> groupLinks = new ArrayList<>();
+    for (int index = 0; index < groups.size(); index++) {
+      List<NodeConfig> nodes = Placement.of(cluster, entries).listRelayedNodes(index);
+      for (NodeConfig node : nodes) {
+        routesByAddress.put(
+            node.address(), allRoutes.computeIfAbsent(node.address(), routeFactories.get(index)));
+      }
+      groupLinks.add(
+          new GroupLinks(
+              index,
+              nodes,
+              groups.get(index).getRoutes(),
+              nodes.stream().map(NodeConfig::address).map(routesByAddress::get).toList()));
+    }
+    return new Routes(routesByAddress, groupLinks);
   }
 
   /**
@@ -105,6 +136,20 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
         .toList();
   }
 
+  /** Returns the relays that are neither preferred nor alternates, from the preferred one on. */
+  private static List<NodeConfig> selectFurtherRelays(RelayConfig relay, int group, long affinity) {
+    List<NodeConfig> relays = listRelaysFrom(relay, selectRelay(relay, group, affinity));
+    relays.remove(0);
+    relays.removeAll(selectAlternates(relay, group, affinity));
+    return relays;
+  }
+
+  private static List<NodeConfig> listRelaysFrom(RelayConfig relay, NodeConfig first) {
+    List<NodeConfig> relays = new ArrayList<>(relay.nodes());
+    Collections.rotate(relays, -relays.indexOf(first));
+    return relays;
+  }
+
   private static NodeConfig selectRelay(RelayConfig relay, int group, long affinity) {
     List<NodeConfig> members = relay.selectGroup(relay.nodes(), group);
     return members.get(Math.floorMod(affinity, members.size()));
@@ -118,10 +163,8 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
       RelayConfig relay, int group, long affinity, Random random) {
     List<NodeConfig> members = relay.selectGroup(relay.nodes(), group);
     NodeConfig preferred = selectRelay(relay, group, affinity);
-    List<NodeConfig> following = new ArrayList<>(relay.nodes());
-    Collections.rotate(following, -following.indexOf(preferred));
     List<NodeConfig> relays =
-        Stream.of(List.of(preferred), members, following)
+        Stream.of(List.of(preferred), members, listRelaysFrom(relay, preferred))
             .flatMap(List::stream)
             .distinct()
             .limit(Math.max(members.size(), 1 + MIN_FALLBACK_COUNT))
@@ -133,14 +176,14 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
   @Internal
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
-    NodeRoute route = routesByAddress.get(address);
+    NodeRoute route = routes.get().byAddress().get(address);
     RpcChannel directChannel = delegate.openChannel(address, pushHandlers);
     return route == null ? directChannel : new RelayedChannel(route, directChannel);
   }
 
   @Override
   public boolean isRouted(Address address) {
-    return routesByAddress.containsKey(address);
+    return routes.get().byAddress().containsKey(address);
   }
 
   @Internal
@@ -151,19 +194,23 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
       CacheReplicaMap replicaMap,
       ObjLongConsumer<String> passListener) {
     List<String> nodeIds = new ArrayList<>();
-    groupLinks.forEach(
-        links -> nodeIds.addAll(links.checkLinks(environment, check, replicaMap, passListener)));
+    routes
+        .get()
+        .groupLinks()
+        .forEach(
+            links ->
+                nodeIds.addAll(links.checkLinks(environment, check, replicaMap, passListener)));
     return nodeIds;
   }
 
   @Override
   public void announceProcess(MemberIdentity identity) {
-    List<NodeRoute> routes = List.copyOf(routesByAddress.values());
-    if (!routes.isEmpty()) {
-      routes
+    List<NodeRoute> nodeRoutes = List.copyOf(routes.get().byAddress().values());
+    if (!nodeRoutes.isEmpty()) {
+      nodeRoutes
           .get(
               Math.floorMod(
-                  identity.getSessionId() + announcementCount.getAndIncrement(), routes.size()))
+                  identity.getSessionId() + announcementCount.getAndIncrement(), nodeRoutes.size()))
           .call(SessionMethods.ANNOUNCE, identity, ONE_WAY_TIMEOUT);
     }
   }
@@ -172,6 +219,7 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
   @Override
   public void close() {
     groups.forEach(RelayGroup::close);
+    allRoutes.values().forEach(NodeRoute::closeFurtherChannel);
     alternateChannels.close();
   }
 

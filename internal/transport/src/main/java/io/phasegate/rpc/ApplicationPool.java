@@ -39,6 +39,11 @@ final class ApplicationPool implements Executor {
   private static final long MONITOR_INTERVAL_NANOS = 1_000_000;
   private static final long MAX_START_DELAY_NANOS = 20_000_000;
 
+  /**
+   * A thread that takes longer was woken on a busy processor, and may wait there for milliseconds.
+   */
+  private static final long MAX_WAKEUP_NANOS = 150_000;
+
   private record QueuedTask(Runnable task, long submitNanos) {}
 
   private final @Nullable ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
@@ -95,6 +100,8 @@ final class ApplicationPool implements Executor {
     Worker worker = newestWorker.get();
     if (worker == null || worker.isInSlowTask(nowNanos)) {
       replaceWorker(worker);
+    } else if (worker.isWaitingForProcessor(nowNanos)) {
+      restartWorker(worker);
     }
     if (!recentlyUsed) {
       recentlyUsed = true;
@@ -163,8 +170,13 @@ final class ApplicationPool implements Executor {
     if (worker != null
         && !worker.started
         && !worker.restarted
-        && (worker.deferred || System.nanoTime() - worker.creationNanos > MAX_START_DELAY_NANOS)
-        && hasCapacity()) {
+        && (worker.deferred || System.nanoTime() - worker.creationNanos > MAX_START_DELAY_NANOS)) {
+      restartWorker(worker);
+    }
+  }
+
+  private void restartWorker(Worker worker) {
+    if (hasCapacity()) {
       worker.restarted = trySubmit(pool, worker::drainQueue);
     }
   }
@@ -204,8 +216,17 @@ final class ApplicationPool implements Executor {
     /** Whether this worker is left to the monitor, because no thread was available. */
     private volatile boolean deferred;
 
+    private volatile long wakeupNanos;
+    private volatile boolean woken;
+
     void start() {
       deferred = !hasCapacity() || !trySubmit(workerExecutor, this::drainQueue);
+      wakeupNanos = System.nanoTime();
+      woken = !deferred;
+    }
+
+    boolean isWaitingForProcessor(long nowNanos) {
+      return !started && woken && !restarted && nowNanos - wakeupNanos > MAX_WAKEUP_NANOS;
     }
 
     boolean isInSlowTask(long nowNanos) {

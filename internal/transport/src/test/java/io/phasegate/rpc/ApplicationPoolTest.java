@@ -12,6 +12,7 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +52,26 @@ class ApplicationPoolTest {
                   .get())
           .isEqualTo("phasegate-application");
     }
+    stalledPool.close();
+  }
+
+  /** The pool's first thread is its monitor, which would also start another worker. */
+  @Test
+  void wakesSecondThreadForLaterTaskIfFirstDoesNotRun() {
+    AtomicInteger threadCount = new AtomicInteger();
+    ApplicationPool stalledPool =
+        new ApplicationPool(
+            ioLoop,
+            task -> new Thread(threadCount.getAndIncrement() == 0 ? () -> {} : task),
+            executor -> worker -> {});
+    CompletableFuture<Void> first = CompletableFuture.runAsync(() -> {}, stalledPool);
+
+    while (!first.isDone() && !Thread.currentThread().isInterrupted()) {
+      stalledPool.execute(() -> {});
+      LockSupport.parkNanos(1_000_000);
+    }
+
+    assertThat(first).isCompleted();
     stalledPool.close();
   }
 

@@ -1,13 +1,17 @@
 package io.phasegate.core.store;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.phasegate.core.Internal;
 import io.phasegate.core.config.Address;
+import io.phasegate.internal.spi.CachePrimaries;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
-import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RecoveryState;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -41,6 +45,17 @@ public interface CacheStore extends FencedStore {
     return "";
   }
 
+  /** Returns whether the replicas accept ANNOUNCE, and a SET with a range. */
+  default boolean supportsSequenceRanges() {
+    return false;
+  }
+
+  /** Present if each group is one primary, whose own replicas the client does not use. */
+  @Internal
+  default Optional<CachePrimaries> findPrimaries() {
+    return Optional.empty();
+  }
+
   /** Returns the number of replicas that form a majority of one group. */
   default int getQuorumSize() {
     return getReplicaCount() / 2 + 1;
@@ -67,11 +82,11 @@ public interface CacheStore extends FencedStore {
   }
 
   /**
-   * Returns the fence of the replica at {@code address}, which has epoch 0 after a restart. Fails
-   * if none answers, or if the store has no nodes to replace.
+   * Returns the state of the replica at {@code address}, whose fence has epoch 0 after a restart.
+   * Fails if none answers, or if the store has no nodes to replace.
    */
   @Internal
-  default CompletableFuture<FleetState> probeFence(Address address) {
+  default CompletableFuture<RecoveryState> probeNode(Address address) {
     return CompletableFuture.failedFuture(new UnsupportedOperationException("address=" + address));
   }
 
@@ -136,8 +151,26 @@ public interface CacheStore extends FencedStore {
    *   <li>The entry is stored; applied.
    * </ol>
    *
+   * <p>A SET with a range that passes the second rule also reserves the whole range. The range is
+   * <em>open</em> on a replica until another writer version reserves an order. ANNOUNCE returns the
+   * key's state like RESERVE, and whether the range is open. The range's sequencer also assigns the
+   * next sequence, at most once for each revision.
+   *
    * <p>The entry of a DELETE is a <em>tombstone</em>. It has no envelope, counts and scans omit it,
    * and a FILL replaces it.
    */
   CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch);
+
+  /**
+   * Like {@link #runBatch}, for a serialized batch of {@code shard}. The caller uses only the bytes
+   * of the response.
+   */
+  @Internal
+  default CompletableFuture<? extends MessageLite> runEncodedBatch(int shard, byte[] batch) {
+    try {
+      return runBatch(EntryBatch.parseFrom(batch));
+    } catch (InvalidProtocolBufferException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
 }

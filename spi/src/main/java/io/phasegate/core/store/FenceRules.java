@@ -2,6 +2,7 @@ package io.phasegate.core.store;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.spi.BuildCompatibility;
 import io.phasegate.internal.spi.Generations;
@@ -12,6 +13,7 @@ import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ShardControlState;
@@ -96,6 +98,16 @@ public final class FenceRules {
               + ", which is not in readableVersions="
               + readableVersions);
     }
+  }
+
+  /** Returns the NOT_ADMITTED refusal of a process that cannot run in {@code state}. */
+  public static Optional<PhasegateException> findRefusal(
+      FleetState state, MemberIdentity identity, List<FormatCapability> capabilities) {
+    return ClusterVersions.findRefusal(state, identity.getClusterVersions())
+        .or(
+            () ->
+                findIncompatibility(state, capabilities)
+                    .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason)));
   }
 
   /** Returns why a build with {@code capabilities} cannot run in {@code state}, if it cannot. */
@@ -209,14 +221,13 @@ public final class FenceRules {
             "format=" + capability.getFormat() + " can only be registered by the coordinator");
       }
     }
-    Optional<String> incompatibility =
-        findIncompatibility(fence, process.getCapabilitiesList())
-            .or(
-                () ->
-                    findIncompatibility(
-                        control.getConfirmedState(), process.getCapabilitiesList()));
-    if (incompatibility.isPresent()) {
-      throw createRefusal(ErrorCode.NOT_ADMITTED, fence, incompatibility.get());
+    for (FleetState state : List.of(fence, control.getConfirmedState())) {
+      Optional<PhasegateException> refusal =
+          findRefusal(state, process.getIdentity(), process.getCapabilitiesList());
+      if (refusal.isPresent()) {
+        throw new PhasegateException(
+            refusal.get().getFailure().toBuilder().setFence(fence).build());
+      }
     }
     for (FormatCapability capability : process.getCapabilitiesList()) {
       Optional<Integer> version =

@@ -2,6 +2,7 @@ package io.phasegate.core.store;
 
 import io.phasegate.internal.spi.StagingRules;
 import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.CheckFenceRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.ConfirmStartRequest;
@@ -9,6 +10,7 @@ import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FinishRestoreRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
@@ -91,6 +93,16 @@ public interface FencedStore extends AutoCloseable {
   CompletableFuture<Empty> raiseFence(RaiseFenceRequest request);
 
   /**
+   * Fails like a fenced, linearizable read, and reads no record. Success renews the lease on a
+   * cache group's primary, so only a table or a queue needs it.
+   */
+  default CompletableFuture<Empty> checkFence(CheckFenceRequest request) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException(
+            "the store cannot check the fence of shard=" + request.getShard()));
+  }
+
+  /**
    * Returns the fence, and whether the shard has found that it runs on older state. Such a shard is
    * suspended: it accepts {@link #raiseFence}, and refuses the other operations with UNAVAILABLE.
    * The coordinator polls each table and queue shard.
@@ -98,6 +110,12 @@ public interface FencedStore extends AutoCloseable {
   default CompletableFuture<RecoveryState> getRecoveryState(int shard) {
     return CompletableFuture.completedFuture(RecoveryState.getDefaultInstance());
   }
+
+  /**
+   * Precedes each poll, with the highest {@code standby_departure_count} of the shard's {@link
+   * RecoveryState} in the coordinator's log. Only a store that reports that count needs it.
+   */
+  default void recordLoggedDeparture(int shard, long standbyDepartureCount) {}
 
   /**
    * Durably suspends a shard whose position shows that it has lost writes. Only a store that
@@ -113,6 +131,16 @@ public interface FencedStore extends AutoCloseable {
    */
   default CompletableFuture<Empty> confirmStart(ConfirmStartRequest request) {
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  /**
+   * Durably clears {@code has_unfinished_restore} in the {@link RecoveryState} of a shard, which
+   * stays suspended. Only a store that reports an unfinished restore needs it.
+   */
+  default CompletableFuture<Empty> finishRestore(FinishRestoreRequest request) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException(
+            "the store reports no restore of shard=" + request.getShard()));
   }
 
   /**

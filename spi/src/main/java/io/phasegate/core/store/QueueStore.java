@@ -50,6 +50,14 @@ public interface QueueStore extends FencedStore {
   CompletableFuture<AwaitMessagesResponse> awaitMessages(AwaitMessagesRequest request);
 
   /**
+   * Returns whether {@link #awaitMessages} polls the server. Consumers then send their waits to the
+   * coordinator's leader, so that only its instance of this store polls.
+   */
+  default boolean pollsForMessages() {
+    return false;
+  }
+
+  /**
    * Leases ready messages, in the order in which they became ready, until the visibility timeout.
    * Fenced. A message whose version is not readable, or whose requirement the consumer does not
    * meet, uses no attempt and blocks no other message. An {@linkplain ExemptMessages exempt} one

@@ -8,10 +8,12 @@ import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.RequestHeader;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,14 +49,46 @@ public interface SqlSession {
     /** A statement can be DDL, which needs {@link #prepareSchemaChange} in a transaction. */
     MAY_CHANGE_SCHEMA,
     /** Every statement is SHOW, SET, RESET or LOCK, which take no snapshot. */
-    TAKES_NO_SNAPSHOT
+    TAKES_NO_SNAPSHOT,
+    /** A statement has RETURNING, so the driver adds none for the generated keys. */
+    HAS_RETURNING,
+    /** An asterisk can put columns into a result that {@link #findHiddenColumns} finds. */
+    MAY_RETURN_HIDDEN_COLUMNS,
+    /** During a column change, the SQL must be tagged again for each execution. */
+    DEPENDS_ON_CATALOG,
+    /** During a column change, it alters a table, the search path or the version. */
+    CHANGES_NAMES,
+    /** The only statement begins a transaction. */
+    BEGINS_TRANSACTION,
+    /** The only statement commits, so {@link #commit} must precede it. */
+    COMMITS
   }
 
-  /** An application's SQL with the version comment in each statement. */
-  record TaggedSql(String text, Set<Property> properties) {}
+  /**
+   * An application's SQL with the version comment in each statement.
+   *
+   * @param adaptedSql the text without the comments, which sees only the build's columns
+   * @param columnStamp the value of {@link #getColumnStamp} for which it was adapted
+   */
+  record TaggedSql(String text, Set<Property> properties, String adaptedSql, long columnStamp) {
+    /** Returns whether the SQL begins, commits or rolls back a whole transaction. */
+    public boolean controlsTransaction() {
+      return properties.contains(Property.BEGINS_TRANSACTION)
+          || properties.contains(Property.COMMITS)
+          || properties.contains(Property.ENDS_TRANSACTION);
+    }
+  }
 
-  /** The result of a commit, whose {@code warnings} are for {@link #readChangedRows}. */
-  record Commit(long firstOutboxSequence, @Nullable SQLWarning warnings) {}
+  /**
+   * The result of a commit, whose {@code warnings} are for {@link #readChangedRows}. The other
+   * components are as in {@link CommitResponse}.
+   */
+  record Commit(long outboxWriterId, long firstOutboxSequence, @Nullable SQLWarning warnings) {
+    /** Creates the result for a store whose outbox has one writer. */
+    public Commit(long firstOutboxSequence, @Nullable SQLWarning warnings) {
+      this(0, firstOutboxSequence, warnings);
+    }
+  }
 
   TransactionState getTransactionState();
 
@@ -93,11 +127,22 @@ public interface SqlSession {
   }
 
   /**
-   * Adds the version comment, and refuses a statement that starts or commits a transaction.
+   * Adds the version comment, and hides the columns of other versions. Refuses a statement that
+   * could still see them, or that starts or commits a transaction.
    *
    * @param header with which the statement passes the fence in autocommit mode
    */
   TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException;
+
+  /** Returns 0 if no table of the build is changing, and otherwise a value for those changes. */
+  default long getColumnStamp() throws SQLException {
+    return 0;
+  }
+
+  /** Returns the 1-based indexes of the result's columns that belong to other versions. */
+  default BitSet findHiddenColumns(ResultSetMetaData metadata) throws SQLException {
+    return new BitSet();
+  }
 
   /**
    * Makes later comments depend on the column types of {@code state}. A widening makes each
@@ -157,7 +202,8 @@ public interface SqlSession {
   CommitResponse writeRows(CommitRequest request);
 
   /**
-   * Adds {@code messages} to the outbox, checks the fence and commits, in one round trip.
+   * Adds {@code messages} to the outbox or to their queues, checks the fence and commits, in one
+   * round trip.
    *
    * @param state that of the epoch of {@code header}
    */

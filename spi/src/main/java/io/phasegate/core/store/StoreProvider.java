@@ -6,6 +6,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,34 @@ public interface StoreProvider {
   FencedStore openStore(StoreKind kind, StoreConfig config, Environment environment);
 
   /**
+   * Opens a store that can follow the rotation of a secret. Each call of {@code config} reads the
+   * referenced files again, and so can block.
+   */
+  default FencedStore openStore(
+      StoreKind kind, Supplier<StoreConfig> config, Environment environment) {
+    return openStore(kind, config.get(), environment);
+  }
+
+  /**
+   * Opens an application's store with the URL of its {@code table}, which this adapter has opened.
+   * They may share connections, because the caller closes them together.
+   */
+  default FencedStore openStoreBeside(
+      FencedStore table, StoreKind kind, Supplier<StoreConfig> config, Environment environment) {
+    return openStore(kind, config, environment);
+  }
+
+  /**
    * Throws what {@link #openStore} would for {@code kind} and {@code config}, with no connection.
    */
   default void checkConfig(StoreKind kind, StoreConfig config) {}
+
+  /**
+   * Throws if the store has a state of release 0.2.0 or earlier that this release cannot continue.
+   * A node calls it before it first writes to a data directory of such a release. Blocks, and
+   * writes nothing.
+   */
+  default void checkUpgrade(StoreKind kind, StoreConfig config) {}
 
   /** Returns the address of each server of a cache, without credentials and with no connection. */
   default List<String> listCacheServers(StoreConfig config) {
@@ -33,9 +59,10 @@ public interface StoreProvider {
   /**
    * Makes cache {@code servers}, which the cluster file no longer names, refuse the processes of
    * {@code clusterId} until its coordinator fences them again. Blocks for a bounded time, and
-   * returns the servers that did not confirm it.
+   * returns the servers that neither confirmed it nor are stopped.
    *
-   * @param current the file's cache, of any type or null, whose credentials may also be theirs
+   * @param current the cache of the previous or the present file, of any type or null, whose
+   *     credentials may be theirs
    */
   default List<String> retireCacheServers(
       List<String> servers,

@@ -1,6 +1,7 @@
 package io.phasegate.core.store;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.spi.PrimaryLease;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.util.Collections;
@@ -25,6 +26,17 @@ public final class Stores implements AutoCloseable {
   public Stores(Map<StoreKind, ? extends FencedStore> stores, Runnable closeAction) {
     this.closeAction = closeAction;
     this.stores = Collections.unmodifiableMap(new TreeMap<>(stores));
+    if (stores.get(StoreKind.CACHE) instanceof CacheStore cache) {
+      cache
+          .findPrimaries()
+          .ifPresent(
+              primaries -> {
+                FencedStore leaseStore = getStore(PrimaryLease.selectLeaseStore(stores.keySet()));
+                primaries
+                    .getLease()
+                    .setLeaseStore(leaseStore.getShardCount(), leaseStore::checkFence);
+              });
+    }
   }
 
   /** Returns the stores that the cluster has, in the order table, queue, cache. */

@@ -1,7 +1,6 @@
 package io.phasegate.internal.spi;
 
 import io.phasegate.core.PhasegateException;
-import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
@@ -15,18 +14,16 @@ public final class EntryBatches {
 
   private EntryBatches() {}
 
-  /** Returns the token that {@code command} has for the replica that {@code batch} is sent to. */
-  public static FillToken getCommandToken(EntryBatch batch, EntryCommand command) {
+  /** Returns the token that {@code command} has for the replica of {@code shard}. */
+  public static FillToken getCommandToken(int shard, EntryCommand command) {
     return command.getTokensCount() == 0
         ? FillToken.getDefaultInstance()
-        : command.getTokens(Integer.remainderUnsigned(batch.getShard(), command.getTokensCount()));
+        : command.getTokens(Integer.remainderUnsigned(shard, command.getTokensCount()));
   }
 
   /** Returns the revision that breaks a tie between equal orders. A DELETE without one wins. */
-  public static long getWriteRevision(EntryCommand command) {
-    return command.getKind() == EntryCommand.Kind.DELETE && command.getRevision() == 0
-        ? Long.MAX_VALUE
-        : command.getRevision();
+  public static long getWriteRevision(EntryCommand.Kind kind, long revision) {
+    return kind == EntryCommand.Kind.DELETE && revision == 0 ? Long.MAX_VALUE : revision;
   }
 
   /** Returns the reply to a batch of one command, or throws its failure. */

@@ -49,6 +49,11 @@ public final class Generations {
     return epoch / EPOCHS_PER_GENERATION;
   }
 
+  /** Returns the generation in which a shard with {@code sequence} was last recovered, or 0. */
+  public static long getSequenceGeneration(long sequence) {
+    return sequence >> SEQUENCE_BITS;
+  }
+
   /** Throws LIMIT_EXCEEDED if the sequences of {@code generation} would overflow. */
   public static long getFirstEpoch(long generation) {
     Limits.checkSize("generation", generation, MAX_GENERATION);

@@ -2,6 +2,7 @@ package io.phasegate.internal.spi;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FenceDeliveriesRequest;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.InboxWatermark;
@@ -69,6 +70,17 @@ public final class RecordPasses {
         .setSource(formatSource(job))
         .setSettledBelow(MAX_MARKER_SEQUENCE + 1)
         .build();
+  }
+
+  /**
+   * Returns a request that is superseded once {@link #createFinalWatermark} has begun to apply. No
+   * row has its sequence, so it fences no commit.
+   */
+  public static FenceDeliveriesRequest.Builder createWatermarkProbe(RecordPass job) {
+    return FenceDeliveriesRequest.newBuilder()
+        .setSource(formatSource(job))
+        .setSequence(0)
+        .setDeliveryCount(1);
   }
 
   private static String formatSource(RecordPass job) {

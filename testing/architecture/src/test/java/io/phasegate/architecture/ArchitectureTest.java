@@ -68,6 +68,13 @@ class ArchitectureTest {
         .doesNotContain("<groupId>io.netty");
   }
 
+  @Test
+  void productionCommandBringsNoHarness() throws IOException {
+    assertThat(Files.readString(Path.of("../../cli/target/classpath.txt")))
+        .contains("phasegate-node-")
+        .doesNotContain("phasegate-harness-");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -18,6 +18,8 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +28,9 @@ import java.util.Map;
 import java.util.Set;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
 
 /** What scans in physical order and asynchronous commits put at risk. */
 class BackfillTest extends TableFixture {
@@ -111,6 +116,35 @@ class BackfillTest extends TableFixture {
     assertThat(prepareConversions(3, 2))
         .hasSize(10)
         .allMatch(conversion -> conversion.getRecordsCount() == 2);
+  }
+
+  @Test
+  void reportsNoLagOfReceiverThatReplaysNothing() throws Exception {
+    loadRows(1, 1);
+    ConvertRequest conversion = prepareConversions(3, 2).get(0);
+    String position = executeSql("SELECT pg_current_wal_flush_lsn()").get(0);
+    try (Connection archiver =
+        DriverManager.getConnection(
+            POSTGRES.database.server.getUri()
+                + "&replication=true&preferQueryMode=simple&assumeMinServerVersion=14")) {
+      PGReplicationStream stream =
+          archiver
+              .unwrap(PGConnection.class)
+              .getReplicationAPI()
+              .replicationStream()
+              .physical()
+              .withStartPosition(LogSequenceNumber.valueOf(position))
+              .start();
+      TestDatabase.waitUntil(
+          () -> {
+            awaitResult(sendWrite(3, createPut("a", createEnvelope(2, "2"))));
+            stream.readPending();
+            stream.forceUpdateStatus();
+            return executeSql("SELECT replay_lag > '100 ms' FROM pg_stat_replication")
+                .contains("t");
+          });
+      assertThat(awaitResult(getStore().convertRecords(conversion)).getLagMillis()).isZero();
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.internal.postgres.table.TableMapping;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;

@@ -2,6 +2,7 @@ package io.phasegate.internal.postgres;
 
 import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 
+import io.phasegate.internal.postgres.table.TableMapping;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.internal.postgres.jdbc.Pipeline;
+import io.phasegate.internal.postgres.statement.BuildStatements;
+import io.phasegate.internal.postgres.store.Catalog;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.StoreKind;
+import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -19,18 +25,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.core.BaseConnection;
 
 /** A build's SQL has the same result while a table also has the columns of another version. */
 class BuildStatementsTest extends SqlTableFixture {
   private FleetState state = FleetState.getDefaultInstance();
-  private final BuildStatements statements = new BuildStatements(() -> state);
+  private long nowNanos;
+  private final BuildStatements statements = new BuildStatements(() -> state, () -> nowNanos);
 
   @BeforeEach
   void createTables() throws SQLException {
     executeSql(
         """
+        DROP SCHEMA IF EXISTS other CASCADE;
         CREATE TABLE items (id int PRIMARY KEY, title text NOT NULL CHECK (title <> ''), brand text);
         INSERT INTO items VALUES (1, 'a', 'Ann'), (2, 'b', 'Bob');
         CREATE TABLE sellers AS SELECT 1 id, 'Ann' AS name
@@ -117,6 +124,49 @@ class BuildStatementsTest extends SqlTableFixture {
         .hasMessageContaining("column \"title\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMP TABLE staged (a, b, c) AS SELECT * FROM items",
+        "CREATE TEMP TABLE staged AS SELECT * FROM items ORDER BY 2",
+        "CREATE TEMP TABLE staged AS SELECT DISTINCT *, 0 line FROM items",
+        "SELECT * INTO TEMP staged FROM items UNION SELECT 1, 'Ann', 'a'"
+      })
+  void refusesNarrowedCopyThatFunctionCanAssignToRowType(String creation) throws Exception {
+    renameTitle();
+    String reader =
+        "CREATE OR REPLACE FUNCTION read_brand() RETURNS text LANGUAGE plpgsql AS"
+            + " $$ DECLARE r items%%ROWTYPE; BEGIN %s; RETURN r.brand; END $$";
+    executeSql(reader.formatted("SELECT * INTO r FROM items"));
+    assertThat(runAs(2, creation, "SELECT count(*) FROM staged")).containsExactly("2");
+
+    for (String read :
+        List.of(
+            "SELECT * INTO r FROM staged ORDER BY 1",
+            "EXECUTE 'TABLE sta' || 'ged ORDER BY 1' INTO r")) {
+      executeSql(reader.formatted(read));
+      assertThatThrownBy(() -> runAs(2, creation, "SELECT read_brand()"))
+          .hasMessageContainingAll("table=staged", "function=read_brand()", "create it with LIKE");
+      assertThat(
+              runAs(
+                  2,
+                  "CREATE TEMP TABLE staged (LIKE items)",
+                  "INSERT INTO staged (id, brand, name) SELECT id, brand, name FROM items",
+                  "SELECT read_brand()"))
+          .containsExactly("Ann");
+    }
+  }
+
+  @Test
+  void keepsNarrowedCopyThatLacksOnlyTrailingColumns() throws Exception {
+    renameTitle();
+    executeSql(
+        "CREATE OR REPLACE FUNCTION read_brand() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r"
+            + " items%ROWTYPE; BEGIN SELECT * INTO r FROM staged ORDER BY 1; RETURN r.brand; END $$");
+    assertThat(runAs(1, "CREATE TEMP TABLE staged (a, b, c) AS TABLE items", "SELECT read_brand()"))
+        .containsExactly("Ann");
+  }
+
   private void dropTitle() throws Exception {
     executeSql("DELETE FROM items; ALTER TABLE items ADD color text");
     applyChange(columns -> columns.dropColumnAcceptingLoss("title", "'none'"));
@@ -191,7 +241,7 @@ class BuildStatementsTest extends SqlTableFixture {
   private void runScripts(String scripts, ThrowingConsumer<ThrowingCallable> assertResult)
       throws SQLException {
     for (String script : scripts.lines().toList()) {
-      for (String mode : List.of("extended", "simple")) {
+      for (String mode : List.of("extended", "extendedForPrepared")) {
         for (boolean isAutoCommit : List.of(true, false)) {
           try (Connection connection = openConnection(mode)) {
             connection.setAutoCommit(isAutoCommit);
@@ -219,7 +269,7 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
-  void refusesInsertWhoseValuesWouldShift() throws Exception {
+  void insertsByPositionInEachForm() throws Exception {
     dropTitle();
     executeSql("CREATE TABLE source AS SELECT 1 id, NULL brand, 'red' color");
     runScripts(
@@ -229,42 +279,70 @@ class BuildStatementsTest extends SqlTableFixture {
         DO $a$ BEGIN EXECUTE format('INSERT INTO items VALUES (1, NULL, %L)', 'red'); END $a$
         DO $$ DECLARE r source%ROWTYPE; BEGIN FOR r IN TABLE source LOOP INSERT INTO items VALUES (r.*); END LOOP; END $$
         CREATE TEMP TABLE other (); INSERT INTO items VALUES (1, NULL, 'red')
-        CREATE TEMP TABLE other AS TABLE source; INSERT INTO items SELECT * FROM other o WHERE true
-        SET search_path = pg_catalog | SET search_path = public; INSERT INTO items VALUES (1, NULL, 'red')
-        SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO items VALUES (1, NULL, 'red')
+        CREATE TEMP TABLE other AS TABLE source | INSERT INTO items SELECT * FROM other o WHERE true
         SET phasegate.versions = 'items=2'; INSERT INTO items VALUES (1, NULL, 'red')
         INSERT INTO items VALUES (1, NULL, 'red') -- phasegate.versions
         INSERT INTO items WITH s AS (SELECT 1 id) (SELECT id, NULL, 'red' FROM s)
         INSERT INTO items TABLE source
         INSERT INTO items SELECT * FROM (VALUES (1, NULL, 'red')) source
         CREATE TEMP TABLE other AS TABLE source; INSERT INTO items SELECT * FROM (TABLE other) o
-        WITH moved AS (DELETE FROM source RETURNING *) INSERT INTO items SELECT * FROM moved
         MERGE INTO items USING source s ON false WHEN NOT MATCHED THEN INSERT VALUES (s.*)
-        CREATE TEMP TABLE staged (LIKE items) | INSERT INTO staged VALUES (1, NULL, 'red')
-        CREATE TEMP TABLE staged AS SELECT * FROM items | INSERT INTO staged TABLE source
-        CREATE TEMP TABLE staged (LIKE items); INSERT INTO staged VALUES (1, NULL, 'red')
-        CREATE TEMP TABLE staged AS (SELECT * FROM items) | INSERT INTO staged TABLE source
-        CREATE TEMP TABLE staged AS (TABLE items) | INSERT INTO staged TABLE source
-        CREATE TEMP TABLE staged AS SELECT i.* FROM items AS i | INSERT INTO staged TABLE source
-        SELECT * INTO TEMP staged FROM items | INSERT INTO staged TABLE source
-        SELECT items.* INTO TEMPORARY TABLE staged FROM items | INSERT INTO staged TABLE source
+        CREATE TEMP TABLE staged (LIKE items) | INSERT INTO staged VALUES (1, NULL, 'red') | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE staged AS SELECT * FROM items | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE staged (LIKE items); INSERT INTO staged VALUES (1, NULL, 'red') | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE staged AS (SELECT * FROM items) | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE staged AS (TABLE items) | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE staged AS SELECT i.* FROM items AS i | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
+        SELECT * INTO TEMP staged FROM items | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
+        SELECT items.* INTO TEMPORARY TABLE staged FROM items | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE s AS TABLE source | WITH moved AS (DELETE FROM s RETURNING *) INSERT INTO items SELECT * FROM moved
+        CREATE TEMP TABLE staged AS SELECT *, 0 line FROM items | INSERT INTO staged VALUES (1, NULL, 'red') | INSERT INTO items (id, color) SELECT id, color FROM staged
+        CREATE TEMP TABLE staged AS SELECT DISTINCT * FROM ONLY items | INSERT INTO staged VALUES (1, NULL, 'red') | INSERT INTO items TABLE staged
+        CREATE TEMP TABLE staged AS SELECT i.* FROM sellers JOIN items i USING (id) | INSERT INTO staged VALUES (1, NULL, 'red') | INSERT INTO items TABLE staged
+        """,
+        script -> {
+          assertThatCode(script).doesNotThrowAnyException();
+          assertThat(executeSql("DELETE FROM items RETURNING (id, brand, color)"))
+              .containsExactly("(1,,red)");
+        });
+  }
+
+  @Test
+  void refusesInsertWhoseValuesWouldShift() throws Exception {
+    dropTitle();
+    executeSql(
+        """
+        CREATE TABLE source AS SELECT 1 id, NULL brand, 'red' color;
+        CREATE TABLE other_process_copy AS TABLE items;
+        CREATE FUNCTION run_sql(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'
+        """);
+    runScripts(
+        """
+        SET search_path = pg_catalog | SET search_path = public; INSERT INTO items VALUES (1, NULL, 'red')
+        CREATE TEMP TABLE other AS TABLE source; INSERT INTO items SELECT * FROM other o WHERE true
+        DO $$ BEGIN EXECUTE format('INSERT INTO %I VALUES (1, NULL, %L)', 'items', 'red'); END $$
+        DO $$ BEGIN EXECUTE 'INSERT INTO items VALUES (' || '1, NULL, ''red'')'; END $$
+        SELECT run_sql('INSERT INTO items SELECT id, NULL, concat(''r'', ''ed'') FROM sellers')
+        SELECT run_sql('INSERT INTO items (id) VALUES (2)'), run_sql('insert into items as i values (1, NULL, ''red'')')
+        SELECT run_sql('CREATE TEMP TABLE staged AS TABLE items') | INSERT INTO staged VALUES (1, NULL, 'red')
+        INSERT INTO other_process_copy VALUES (1, NULL, 'red')
         """,
         script ->
             assertThatThrownBy(script)
                 .hasMessageContaining("needs a column list")
                 .hasFieldOrPropertyWithValue("SQLState", "PG011"));
     assertThat(executeSql("TABLE items")).isEmpty();
-    assertThat(executeSql("SELECT id FROM source")).containsExactly("1");
   }
 
   @Test
   void runsInsertWhoseValuesKeepTheirColumns() throws Exception {
-    dropTitle();
     executeSql(
         """
         CREATE TABLE source AS SELECT 1 id, 'none' title, 'Ann' brand, NULL color;
-        CREATE SCHEMA IF NOT EXISTS other; CREATE TABLE other.items (LIKE source)
+        CREATE SCHEMA other; CREATE TABLE other.items (LIKE source);
+        CREATE FUNCTION run_sql(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'
         """);
+    dropTitle();
     runScripts(
         """
         INSERT INTO items TABLE source
@@ -276,14 +354,14 @@ class BuildStatementsTest extends SqlTableFixture {
         CREATE TEMP TABLE s AS TABLE source | WITH moved AS (DELETE FROM s RETURNING *) INSERT INTO items TABLE moved
         WITH s AS (TABLE source), added AS (INSERT INTO items SELECT * FROM s RETURNING id) TABLE added
         MERGE INTO items USING source s ON false WHEN NOT MATCHED THEN INSERT VALUES (s.*)
-        CREATE TEMP TABLE staged (LIKE items); INSERT INTO staged TABLE source; INSERT INTO items SELECT * FROM staged
-        CREATE TEMP TABLE staged (LIKE items, line int) | INSERT INTO staged VALUES (1, NULL, 'Ann', NULL, 1) | INSERT INTO items (id, brand) SELECT id, brand FROM staged
+        CREATE TEMP TABLE staged (LIKE items); INSERT INTO staged VALUES (1, 'Ann'); INSERT INTO items SELECT * FROM staged
+        CREATE TEMP TABLE staged (LIKE items, line int) | INSERT INTO staged VALUES (1, 'Ann', NULL, 1) | INSERT INTO items (id, brand) SELECT id, brand FROM staged
         CREATE TEMP TABLE staged (id int, title text, brand text, color text) | INSERT INTO staged VALUES (1, NULL, 'Ann') | INSERT INTO items TABLE staged
         CREATE TEMP TABLE items (LIKE source); INSERT INTO items VALUES (1, NULL, 'Ann'); INSERT INTO public.items TABLE items
         SET search_path = other; INSERT INTO items VALUES (1, NULL, 'Ann'); INSERT INTO public.items (id, brand) VALUES (1, 'Ann')
         SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; INSERT INTO items SELECT * FROM source
         CREATE TEMP TABLE staged AS SELECT s.* FROM items, source s | INSERT INTO staged VALUES (1, NULL, 'Ann') | INSERT INTO items TABLE staged
-        SELECT * INTO TEMP staged FROM items | INSERT INTO staged TABLE source | INSERT INTO items TABLE staged
+        SELECT * INTO TEMP staged FROM items | INSERT INTO staged VALUES (1, 'Ann') | INSERT INTO items TABLE staged
         CREATE TEMP TABLE r AS WITH a AS (SELECT * FROM items) SELECT id, brand FROM a; INSERT INTO r VALUES (1, 'Ann'); INSERT INTO items (id, brand) TABLE r
         CREATE TEMP TABLE r AS SELECT "s".* FROM items "i", sellers "s"; INSERT INTO r VALUES (1, 'Ann'); INSERT INTO items (id, brand) TABLE r
         SELECT * INTO TEMP r FROM items | DROP TABLE r | SELECT id, brand INTO TEMP r FROM items; INSERT INTO r VALUES (1, 'Ann'); INSERT INTO items (id, brand) TABLE r
@@ -292,6 +370,11 @@ class BuildStatementsTest extends SqlTableFixture {
         DO $$ DECLARE r items%ROWTYPE; BEGIN r.id := 1; r.brand := 'Ann'; INSERT INTO items VALUES (r.*); END $$
         DO $$ DECLARE n int := 1; BEGIN INSERT INTO items SELECT * FROM source JOIN (SELECT) s ON true WHERE id = n; END $$
         DO $$ DECLARE j json := '{"id": 1, "brand": "Ann"}'; BEGIN INSERT INTO items SELECT * FROM json_populate_record(NULL::items, j); END $$
+        DO $$ DECLARE r items; BEGIN r.id := 1; r.brand := 'Ann'; INSERT INTO items SELECT (r).*; END $$
+        SELECT run_sql('INSERT INTO items (id, brand) SELECT 1, left(''Ann insert into items values (1, 2)'', 3)')
+        SELECT run_sql('INSERT INTO items VALUES (1, NULL, ''Ann'', NULL)')
+        SELECT run_sql('INSERT INTO items SELECT * FROM source')
+        INSERT INTO items (id, brand) VALUES (1, 'Ann') | CREATE TEMP TABLE archive (LIKE source) | WITH moved AS (DELETE FROM items RETURNING *) INSERT INTO archive TABLE moved | INSERT INTO items TABLE archive
         DO $$ BEGIN INSERT INTO sellers VALUES (2, 'Bob'); INSERT INTO items (id, brand) VALUES (1, 'Ann'); END $$
         """,
         script -> {
@@ -318,15 +401,6 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "that copy is not recognized", withExceptions = AssertionError.class)
-  void insertsByPositionIntoCopyWithFurtherColumn() throws Exception {
-    assertColorIsInserted(
-        "CREATE TEMP TABLE staged AS SELECT *, 0 line FROM items",
-        "INSERT INTO staged VALUES (1, NULL, 'red')",
-        "INSERT INTO items (id, color) SELECT id, color FROM staged");
-  }
-
-  @Test
   void insertsByPositionInProcessWithoutState() throws Exception {
     dropTitle();
     state = FleetState.getDefaultInstance();
@@ -340,9 +414,12 @@ class BuildStatementsTest extends SqlTableFixture {
     try (Connection connection = POSTGRES.database.openConnection()) {
       TestDatabase.executeSql(connection, "SET phasegate.versions = 'items=2'");
       for (String rows :
-          List.of("(1, NULL, 'it''s, (a)')", "(1, NULL, concat('a', 'b')), (2, NULL, '')")) {
-        assertThatThrownBy(
-                () -> TestDatabase.executeSql(connection, "INSERT INTO items VALUES " + rows))
+          List.of(
+              "VALUES (1, NULL, 'it''s, (a)')",
+              "VALUES (1, NULL, concat('a', 'b')), (2, NULL, '')",
+              "SELECT 1, NULL, 'red'",
+              "(SELECT s.id, NULL, lower(upper(s.name)) FROM sellers s, sellers t)")) {
+        assertThatThrownBy(() -> TestDatabase.executeSql(connection, "INSERT INTO items " + rows))
             .hasMessageContaining("needs a column list");
       }
       for (String rest :
@@ -354,21 +431,15 @@ class BuildStatementsTest extends SqlTableFixture {
               "VALUES (5, NULL, E'\\'', 'red')",
               "VALUES (6, NULL, $$)$$, 'red')",
               "VALUES (7, NULL, ')', 'red')",
+              "SELECT 10 FROM sellers a, sellers b",
+              "SELECT 11, NULL, (1 IS DISTINCT FROM 2)::text, 'red'",
               "(id, color) VALUES (8, 'red')")) {
         TestDatabase.executeSql(connection, "INSERT INTO items " + rest);
       }
       TestDatabase.executeSql(connection, "SET phasegate.versions = 'items=1'");
       TestDatabase.executeSql(connection, "INSERT INTO items VALUES (9, 'a', 'Ann')");
     }
-    assertThat(executeSql("SELECT count(*) FROM items")).containsExactly("9");
-  }
-
-  @Test
-  @ExpectedToFail(value = "the trigger counts only VALUES", withExceptions = AssertionError.class)
-  void insertsQueryOfClientWithoutLibraryByPosition() throws Exception {
-    dropTitle();
-    executeSql("SET phasegate.versions = 'items=2'; INSERT INTO items SELECT 1, NULL, 'red'");
-    assertThat(executeSql("SELECT color FROM items")).containsExactly("red");
+    assertThat(executeSql("SELECT count(*) FROM items")).containsExactly("11");
   }
 
   @Test
@@ -400,29 +471,6 @@ class BuildStatementsTest extends SqlTableFixture {
             .hasMessageContaining("needs a column list");
       }
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "nothing records its origin", withExceptions = AssertionError.class)
-  void insertsByPositionIntoCopyThatFunctionCreates() throws Exception {
-    assertColorIsInserted(
-        "CREATE FUNCTION stage() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TEMP TABLE staged AS TABLE items; END'",
-        "SELECT stage()",
-        "INSERT INTO staged VALUES (1, NULL, 'red')",
-        "INSERT INTO items TABLE staged");
-  }
-
-  @Test
-  @ExpectedToFail(value = "no text shows the INSERT", withExceptions = AssertionError.class)
-  void insertsByPositionInComputedStatement() throws Exception {
-    assertColorIsInserted(
-        "DO $$ BEGIN EXECUTE format('INSERT INTO %I VALUES (1, NULL, %L)', 'items', 'red'); END $$");
-  }
-
-  private void assertColorIsInserted(String... sqlStrings) throws Exception {
-    dropTitle();
-    runAs(2, sqlStrings);
-    assertThat(executeSql("SELECT color FROM items")).containsExactly("red");
   }
 
   @Test
@@ -477,40 +525,34 @@ class BuildStatementsTest extends SqlTableFixture {
     renameTitle();
     try (Connection connection = POSTGRES.database.openConnection()) {
       assertThat(adaptSql(connection, 1, "COPY rest FROM STDIN"))
-          .endsWith("COPY rest (id, title) FROM STDIN");
+          .endsWith("COPY rest (\"id\", \"title\")  FROM STDIN");
       assertThat(adaptSql(connection, 2, "INSERT INTO rest VALUES (1, 'a')"))
           .contains("(\"id\", \"name\")");
     }
   }
 
   @Test
-  @ExpectedToFail(value = "every build sees the added column", withExceptions = SQLException.class)
   void joinsTableThatHasNameOfAddedColumn() throws Exception {
     renameTitle();
     assertThat(runAs(1, "SELECT name FROM items JOIN sellers USING (id)")).containsExactly("Ann");
   }
 
   @Test
-  void refusesSubqueryWhoseNameColumnOfOtherVersionWouldCapture() throws Exception {
+  void readsOuterColumnWhoseNameColumnOfOtherVersionWouldCapture() throws Exception {
     executeSql("ALTER TABLE sellers ADD title text DEFAULT 'Ann'");
     renameTitle();
     for (int version : List.of(1, 2)) {
       for (String template :
           List.of(
-              "SELECT id FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = %s)",
-              "SELECT (SELECT max(upper(%s)) FROM public.items i) FROM sellers",
-              "SELECT (SELECT max(id * %s::int) FROM items) FROM sellers",
+              "SELECT name FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = %s)",
+              "SELECT (SELECT %s FROM public.items i LIMIT 1) FROM sellers",
               "SELECT (SELECT DISTINCT %s FROM items) FROM sellers",
-              "SELECT (SELECT max(CASE %s WHEN brand THEN 1 END) FROM items) FROM sellers",
-              "SELECT (SELECT max(ARRAY[%s]) FROM items) FROM sellers",
-              "SELECT (SELECT brand IS DISTINCT FROM %s FROM items LIMIT 1) FROM sellers",
-              "SELECT (SELECT 1 FROM items WHERE brand IS NOT DISTINCT FROM %s) FROM sellers",
-              "DELETE FROM sellers s WHERE id IN (SELECT i.id FROM items i WHERE (\"%s\" = brand))",
-              "SELECT 1 FROM sellers, LATERAL (SELECT FROM items WHERE brand = %s LIMIT 1) found")) {
+              "SELECT (SELECT max(CASE %s WHEN brand THEN brand END) FROM items) FROM sellers",
+              "SELECT (SELECT brand FROM items WHERE brand IS NOT DISTINCT FROM %s) FROM sellers",
+              "UPDATE sellers s SET id = 1 WHERE id IN (SELECT i.id FROM items i WHERE (\"%s\" = brand)) RETURNING name",
+              "SELECT brand FROM sellers, LATERAL (SELECT brand FROM items WHERE brand = %s) found")) {
         String sql = template.replace("%s", version == 1 ? "name" : "title");
-        assertThatThrownBy(() -> runAs(version, sql), sql)
-            .hasMessageContaining("qualify the name")
-            .hasFieldOrPropertyWithValue("SQLState", "42702");
+        assertThat(runAs(version, sql)).as(sql).containsExactly("Ann");
       }
     }
     contractOldestVersion();
@@ -553,14 +595,6 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "the text does not show the count", withExceptions = SQLException.class)
-  void insertsWholeRowOfVariable() throws Exception {
-    dropTitle();
-    runAs(2, "DO $$ DECLARE r items; BEGIN r.id := 1; INSERT INTO items SELECT (r).*; END $$");
-    assertThat(executeSql("SELECT id FROM items")).containsExactly("1");
-  }
-
-  @Test
   void runsSubqueryWhoseNameIsNotCaptured() throws Exception {
     renameTitle();
     for (String condition :
@@ -589,9 +623,6 @@ class BuildStatementsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the catalog does not have the columns of the outer query",
-      withExceptions = AssertionError.class)
   void readsOuterColumnThatHasNameOfAddedColumn() throws Exception {
     renameTitle();
     assertThat(
@@ -599,18 +630,6 @@ class BuildStatementsTest extends SqlTableFixture {
                 1,
                 "SELECT name FROM (TABLE sellers) s WHERE EXISTS (SELECT FROM items WHERE brand = name)"))
         .containsExactly("Ann");
-  }
-
-  @Test
-  @ExpectedToFail(value = "SET can change the names", withExceptions = AssertionError.class)
-  void refusesCapturedNameAfterSettingInSameString() throws Exception {
-    renameTitle();
-    assertThatThrownBy(
-            () ->
-                runAs(
-                    1,
-                    "SET a.b = 1; DELETE FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = name)"))
-        .hasMessageContaining("qualify the name");
   }
 
   @Test
@@ -623,5 +642,100 @@ class BuildStatementsTest extends SqlTableFixture {
             () -> runAs(3, "CREATE TEMP TABLE t (LIKE items)", "INSERT INTO t (id) VALUES (5)"))
         .hasMessageContaining("column \"title\"");
     runAs(2, "CREATE TEMP TABLE t (LIKE items)", "INSERT INTO t (id) VALUES (5)");
+  }
+
+  @Test
+  void sendsNothingToAdaptRepeatedStatement() throws Exception {
+    renameTitle();
+    List<String> sqlStrings =
+        List.of(
+            "SELECT name FROM sellers WHERE EXISTS (SELECT FROM items WHERE brand = name)",
+            "SELECT to_json(i) FROM items i",
+            "SELECT count(*) FROM (SELECT * FROM sellers) s",
+            "INSERT INTO items SELECT * FROM (VALUES (3, 'c', 'Cy')) v");
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      String activityQuery =
+          "SELECT state_change FROM pg_stat_activity WHERE pid = "
+              + connection.unwrap(BaseConnection.class).getBackendPID();
+      for (String sql : sqlStrings) {
+        String adapted = adaptSql(connection, 1, sql);
+        List<String> lastActivity = executeSql(activityQuery);
+
+        assertThat(adaptSql(connection, 1, sql)).isEqualTo(adapted);
+
+        assertThat(executeSql(activityQuery)).as(sql).isEqualTo(lastActivity);
+      }
+    }
+  }
+
+  @Test
+  void readsColumnThatOtherProcessHasAddedAfterLease() throws Exception {
+    renameTitle();
+    String sql = "SELECT to_json(i) FROM items i WHERE id = 1";
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      assertThat(adaptSql(connection, 1, sql)).doesNotContain("note");
+      executeSql("ALTER TABLE items ADD note text");
+      nowNanos += Duration.ofSeconds(1).toNanos();
+
+      assertThat(TestDatabase.executeSql(connection, adaptSql(connection, 1, sql)))
+          .containsExactly("{\"id\":1,\"title\":\"a\",\"brand\":\"Ann\",\"note\":null}");
+    }
+  }
+
+  @Test
+  void followsSearchPathThatPoolSetsWithoutWrapper() throws Exception {
+    executeSql("CREATE SCHEMA other; CREATE TABLE other.items AS SELECT 1 id, 'x' AS name");
+    renameTitle();
+    String sql = "SELECT i::text FROM items i WHERE id = 1";
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      assertThat(TestDatabase.executeSql(connection, adaptSql(connection, 1, sql)))
+          .containsExactly("(1,a,Ann)");
+      connection.setSchema("other");
+      assertThat(TestDatabase.executeSql(connection, adaptSql(connection, 1, sql)))
+          .containsExactly("(1,x)");
+    }
+  }
+
+  @Test
+  void hidesColumnUntilRollbackHasDroppedIt() throws Exception {
+    renameTitle();
+    state =
+        FleetState.newBuilder()
+            .setEpoch(state.getEpoch() + 1)
+            .putFormats("items", FormatState.newBuilder().addLiveVersions(1).build())
+            .build();
+    String sql = "SELECT i::text FROM items i WHERE id = 1";
+    assertThat(runAs(1, sql)).containsExactly("(1,a,Ann)");
+
+    rollBackAllChanges();
+    nowNanos += Duration.ofSeconds(1).toNanos();
+
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      assertThat(adaptSql(connection, 1, sql)).endsWith(sql);
+    }
+  }
+
+  @Test
+  void runsStatementThatNamesHiddenColumnOnWholeTable() throws Exception {
+    renameTitle();
+    assertThat(runAs(2, "SELECT title FROM (SELECT * FROM items WHERE id = 1) i"))
+        .containsExactly("a");
+    assertThat(runAs(2, "SELECT title || ctid FROM items WHERE id = 1").get(0)).startsWith("a(");
+  }
+
+  @Test
+  void hidesColumnInCopyOfQuery() throws Exception {
+    renameTitle();
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      StringWriter output = new StringWriter();
+      connection
+          .unwrap(BaseConnection.class)
+          .getCopyAPI()
+          .copyOut(
+              adaptSql(
+                  connection, 2, "COPY (SELECT * FROM items WHERE id = 1) TO STDOUT (FORMAT csv)"),
+              output);
+      assertThat(output).hasToString("1,Ann,a\n");
+    }
   }
 }

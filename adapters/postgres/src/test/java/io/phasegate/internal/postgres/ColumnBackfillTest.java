@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.harness.servers.PgBouncer;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
 import java.sql.SQLException;

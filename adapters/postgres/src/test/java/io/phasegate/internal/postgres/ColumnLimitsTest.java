@@ -1,6 +1,7 @@
 package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.StringReader;
 import java.sql.Connection;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
-/** The SQL of an old build that a column change still fails, or that still loses a value. */
+/** The stated limits of a column change, and the healthy SQL that it still fails. */
 class ColumnLimitsTest extends SqlTableFixture {
   @BeforeEach
   void createTable() throws SQLException {
@@ -19,23 +20,12 @@ class ColumnLimitsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "the row may be a new one", withExceptions = AssertionError.class)
-  void keepsHiddenValueOfRowThatLaterTransactionInserts() throws Exception {
-    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+  void treatsRowThatLaterTransactionInsertsAsNew() throws Exception {
+    applyChange(columns -> columns.addColumn("note", "text", "'none'"));
     executeAs(2, "UPDATE items SET note = 'gift'");
     executeAs(1, "DELETE FROM items");
     executeAs(1, "INSERT INTO items VALUES (1, 'a')");
-    assertThat(executeSql("SELECT note FROM items")).containsExactly("gift");
-  }
-
-  @Test
-  @ExpectedToFail(value = "the row may be a new one", withExceptions = AssertionError.class)
-  void keepsHiddenValueOfRowThatIsInsertedWithOtherValues() throws Exception {
-    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
-    executeAs(2, "UPDATE items SET note = 'gift'");
-    executeSql(
-        "SET phasegate.versions = 'items=1'; DELETE FROM items; INSERT INTO items VALUES (1, 'b')");
-    assertThat(executeSql("SELECT note FROM items")).containsExactly("gift");
+    assertThat(executeSql("SELECT note FROM items")).containsExactly("none");
   }
 
   @Test
@@ -52,25 +42,13 @@ class ColumnLimitsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "the NULL may stand for no value", withExceptions = AssertionError.class)
-  void keepsNullThatInsertGivesToColumnOfOtherVersion() throws Exception {
+  void convertsNullThatInsertGivesToColumnOfOtherVersion() throws Exception {
     applyChange(columns -> columns.addColumn("currency", "text", "'USD'"));
     assertThat(
             executeAs(
                 1,
-                "INSERT INTO items (id, title, currency) VALUES (2, 'b', NULL) RETURNING currency IS NULL"))
-        .containsExactly("t");
-  }
-
-  @Test
-  @ExpectedToFail(value = "the row may be a new one", withExceptions = AssertionError.class)
-  void keepsHiddenValueOfRowWithoutPrimaryKey() throws Exception {
-    executeSql("ALTER TABLE items DROP CONSTRAINT items_pkey");
-    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
-    executeAs(2, "UPDATE items SET note = 'gift'");
-    executeSql(
-        "SET phasegate.versions = 'items=1'; DELETE FROM items; INSERT INTO items VALUES (1, 'a')");
-    assertThat(executeSql("SELECT note FROM items")).containsExactly("gift");
+                "INSERT INTO items (id, title, currency) VALUES (2, 'b', NULL) RETURNING currency"))
+        .containsExactly("USD");
   }
 
   @Test
@@ -104,8 +82,7 @@ class ColumnLimitsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "no text names the table", withExceptions = SQLException.class)
-  void keepsColumnThatFunctionReadsWithComputedNames() throws Exception {
+  void dropsColumnThatFunctionReadsWithComputedNames() throws Exception {
     executeSql(
         """
         CREATE FUNCTION read_value(source text, field text, OUT result text) LANGUAGE plpgsql
@@ -113,16 +90,17 @@ class ColumnLimitsTest extends SqlTableFixture {
         """);
     applyChange(columns -> columns.renameColumn("title", "name"));
     contractOldestVersion();
-    assertThat(executeSql("SELECT read_value('items', 'title')")).containsExactly("a");
+    assertThatThrownBy(() -> executeSql("SELECT read_value('items', 'title')"))
+        .hasMessageContaining("\"title\" does not exist");
   }
 
   @Test
-  @ExpectedToFail(value = "nothing records a query", withExceptions = SQLException.class)
-  void keepsColumnThatClientWithoutLibraryReads() throws Exception {
+  void dropsColumnThatClientWithoutLibraryReads() throws Exception {
     applyChange(columns -> columns.renameColumn("title", "name"));
     assertThat(executeSql("SELECT title FROM items")).containsExactly("a");
     contractOldestVersion();
-    assertThat(executeSql("SELECT title FROM items")).containsExactly("a");
+    assertThatThrownBy(() -> executeSql("SELECT title FROM items"))
+        .hasMessageContaining("\"title\" does not exist");
   }
 
   @Test

@@ -8,21 +8,26 @@ import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.phasegate.internal.postgres.TableMapping.Column;
+import io.phasegate.internal.postgres.store.RecordLocator;
+import io.phasegate.internal.postgres.table.TableMapping;
+import io.phasegate.internal.postgres.table.TableMapping.Column;
+import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ScannedRecord;
 import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change that splits one column, retypes another and renames the field of a third. */
 class ColumnMappingTest extends TableFixture {
@@ -251,10 +256,69 @@ class ColumnMappingTest extends TableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "a column holds one value", withExceptions = AssertionError.class)
-  void keepsValueOfOlderVersionInSharedColumn() throws SQLException {
-    writeDifferentLabels();
-    assertThat(executeSql("SELECT tags FROM carts WHERE id = 3")).containsExactly("{new}");
+  void refusesTrialThatChangesSharedColumnUnlessMappingDeclaresIt() {
+    awaitResult(sendBaseline(Map.of(1, OLD_COLUMNS, 2, NEW_COLUMNS)));
+    Envelope changed = createEnvelope(2, NEW_CART.getPayload().toStringUtf8().replace("new", "N"));
+    long revision = getRow(1, "1").getRevision();
+    assertThat(findRefusals(NEW_CART, revision)).isEmpty();
+    assertThat(findRefusals(changed, revision)).singleElement().asString().contains("column=tags");
+    assertThat(findRefusals(changed, revision + 1)).as("of a row that was written since").isEmpty();
+
+    Map<String, Column> declared = new HashMap<>(NEW_COLUMNS);
+    declared.put("labels", new Column("tags", "text[]", /* convertedInPlace= */ true));
+    awaitResult(sendBaseline(Map.of(1, OLD_COLUMNS, 2, declared)));
+    assertThat(findRefusals(changed, revision)).isEmpty();
+  }
+
+  private Collection<String> findRefusals(Envelope converted, long revision) {
+    ConvertedRecord record =
+        ConvertedRecord.newBuilder()
+            .setLocator(new RecordLocator(/* tableIndex= */ 2, "1").encode())
+            .setExpectedRevision(revision)
+            .setEnvelope(converted)
+            .build();
+    return awaitResult(getStore().findRefusedConversions(FORMAT, List.of(record))).values();
+  }
+
+  @Test
+  void publishesNewColumnsOfReplacedOneFromTheirCreation() throws SQLException {
+    executeSql("CREATE PUBLICATION cdc FOR TABLE carts (id, price)");
+    awaitResult(sendBaseline(Map.of(1, OLD_COLUMNS, 2, NEW_COLUMNS)));
+    assertThatThrownBy(() -> awaitResult(getStore().prepareVersions(FORMAT, List.of(1, 2))))
+        .hasMessageContaining("publication=cdc sends column=price");
+
+    executeSql(
+        "COMMENT ON PUBLICATION cdc IS 'phasegate: subscribers have carts(First Name, cents, last_name)'");
+    awaitResult(getStore().prepareVersions(FORMAT, List.of(1, 2)));
+    assertThat(executeSql("SELECT unnest(attnames) FROM pg_publication_tables"))
+        .containsExactly("id", "price", "First Name", "cents", "last_name");
+  }
+
+  @Test
+  void keepsColumnsInPublishedFullIdentityUntilSubscribersHaveKey() throws SQLException {
+    migrateToSecondVersion();
+    String comment =
+        "COMMENT ON PUBLICATION cdc IS 'phasegate: subscribers have carts(*) phasegate: subscribers identify carts(%s)'";
+    executeSql(
+        "ALTER TABLE carts REPLICA IDENTITY FULL; CREATE PUBLICATION cdc FOR TABLE carts;"
+            + comment.formatted("price"));
+    assertThatThrownBy(() -> awaitResult(getStore().prepareVersions(FORMAT, List.of(2))))
+        .hasMessageContaining("sends column=price in REPLICA IDENTITY FULL");
+
+    executeSql(comment.formatted("cents"));
+    raiseFence(4, 1, 1, 2);
+    convertRows(4, NEW_CART, OLD_CART);
+    raiseFence(5, 1, 1);
+    assertThatThrownBy(() -> awaitResult(getStore().cleanUpVersions(FORMAT)))
+        .hasMessageContaining("sends column=cents in REPLICA IDENTITY FULL");
+    executeSql(comment.formatted("id"));
+    awaitResult(getStore().cleanUpVersions(FORMAT));
+    assertThat(listColumns()).doesNotContain("cents");
+  }
+
+  @AfterEach
+  void dropPublication() throws SQLException {
+    executeSql("DROP PUBLICATION IF EXISTS cdc");
   }
 
   private void migrateToSecondVersion() throws SQLException {

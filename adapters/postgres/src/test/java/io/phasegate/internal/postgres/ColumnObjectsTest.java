@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.format.ColumnChanges;
 import io.phasegate.core.format.SqlTable;
+import io.phasegate.internal.postgres.column.ColumnChangeReport;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -226,7 +227,7 @@ class ColumnObjectsTest extends SqlTableFixture {
       quoteCharacter = '`',
       textBlock =
           """
-      (title text PRIMARY KEY) | constraint=items_pkey, which is a primary key
+      (title text PRIMARY KEY DEFERRABLE) | constraint=items_pkey, which is DEFERRABLE
       (title text UNIQUE DEFERRABLE) | constraint=items_title_key, which is DEFERRABLE
       (title int4range, EXCLUDE USING gist (title WITH &&)) | an exclusion constraint
       (title text UNIQUE); CREATE TABLE notes (t text REFERENCES items (title)) | constraint=notes_t_fkey of table=notes
@@ -234,7 +235,6 @@ class ColumnObjectsTest extends SqlTableFixture {
       (title int GENERATED ALWAYS AS (1) STORED) | is generated
       (title text) PARTITION BY LIST (lower(title)) | is in a partition key
       (title text); CREATE TABLE child () INHERITS (items) | uses inheritance
-      (title text); GRANT SELECT (title) ON items TO PUBLIC | has column privileges
       (title text); CREATE RULE frozen AS ON UPDATE TO items DO INSTEAD NOTHING | rule=frozen
       (title text); ALTER TABLE items ADD CHECK (title <> '') NOT VALID | constraint=items_title_check is not valid
       (title text, name text) | column=name exists already

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.phasegate.harness.servers.PgBouncer;
+import io.phasegate.internal.postgres.column.ColumnReadiness;
+import io.phasegate.internal.postgres.jdbc.Pipeline;
+import io.phasegate.internal.postgres.store.Catalog;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
@@ -12,7 +15,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.core.BaseConnection;
 
 /** What a connection learns about its columns while its process has an outdated state. */
@@ -122,20 +124,45 @@ class ColumnReadinessTest extends SqlTableFixture {
     }
   }
 
+  /** Like pg_restore, it loads the rows while no trigger exists. */
+  private static Connection beginRestoreOfBackfill() throws SQLException {
+    return POSTGRES.database.beginTransaction(
+        "READ COMMITTED",
+        """
+        DROP TRIGGER phasegate_publish ON phasegate.column_changes;
+        UPDATE phasegate.column_changes SET stage = 'BACKFILL'; SELECT phasegate.publish_column_changes();
+        UPDATE phasegate.schema_version SET version = version
+        """);
+  }
+
   @Test
-  @ExpectedToFail(value = "an answer holds for its lease", withExceptions = AssertionError.class)
   void refusesColumnsThatAreRestoredDuringLease() throws Exception {
     executeSql("CREATE TABLE items (title text)");
     applyChange(columns -> columns.renameColumn("title", "name"));
-    ColumnReadiness stopped = new ColumnReadiness(() -> 0);
     try (Connection connection = POSTGRES.database.openConnection()) {
       FleetState state = loadState(connection);
-      BaseConnection driverConnection = connection.unwrap(BaseConnection.class);
-      stopped.findUnfilledTable(driverConnection, state, Map.of("items", 2));
+      assertThat(isReady(connection, state, 2)).isTrue();
 
-      executeSql("UPDATE phasegate.column_changes SET stage = 'BACKFILL'");
-      assertThat(stopped.findUnfilledTable(driverConnection, state, Map.of("items", 2)))
-          .contains("items");
+      try (Connection restore = beginRestoreOfBackfill()) {
+        TestDatabase.executeSql(restore, "COMMIT");
+      }
+      assertThat(isReady(connection, state, 2)).isFalse();
+    }
+  }
+
+  @Test
+  void takesNoLeaseWhileRestoreAwaitsItsCommit() throws Exception {
+    executeSql("CREATE TABLE items (title text)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      FleetState state = loadState(connection);
+      TestDatabase.executeSql(connection, "SET ROLE pg_monitor");
+
+      try (Connection restore = beginRestoreOfBackfill()) {
+        assertThat(isReady(connection, state, 2)).isTrue();
+        TestDatabase.executeSql(restore, "COMMIT");
+      }
+      assertThat(isReady(connection, state, 2)).isFalse();
     }
   }
 }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.format.ColumnChanges;
+import io.phasegate.internal.postgres.jdbc.Pipeline;
+import io.phasegate.internal.postgres.jdbc.TableName;
+import io.phasegate.internal.postgres.table.ApplicationTriggers;
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A column change beside the application's triggers, functions and settings. */
 class ColumnTriggerTest extends SqlTableFixture {
@@ -332,7 +334,13 @@ class ColumnTriggerTest extends SqlTableFixture {
       strings = {
         "format('INSERT INTO %I (id, title) VALUES (1, NULL)', target)",
         "format('insert into %2$I.%1$I(\"id\", Title) SELECT 1, NULL', target, 'public')",
-        "'INSERT INTO public.' || quote_ident(target) || ' (id, title) VALUES (1, NULL)'"
+        "'INSERT INTO public.' || quote_ident(target) || ' (id, title) VALUES (1, NULL)'",
+        "format('INSERT INTO %I VALUES (1, 1)', target)",
+        "format('INSERT INTO %I.%I (%s) SELECT 1', 'public', target, 'id')",
+        "format('INSERT INTO %s (id, %I) VALUES (1, 1)', target, 'title')",
+        "'INSERT INTO ' || target || ' SELECT * FROM staging'",
+        "'INSERT INTO ' || target || ' (' || 'id' || ') VALUES (1)'",
+        "format('MERGE INTO %I t USING log ON false WHEN NOT MATCHED THEN INSERT VALUES (1)', target)"
       })
   void refusesFunctionWhoseCallerNamesTable(String statement) throws Exception {
     executeSql(TABLES + formatInsertingFunction(statement));
@@ -356,12 +364,34 @@ class ColumnTriggerTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "nothing shows its target", withExceptions = AssertionError.class)
-  void computesColumnForFunctionThatInsertsByPositionIntoAnyTable() throws Exception {
-    executeSql(TABLES + formatInsertingFunction("format('INSERT INTO %I VALUES (1, 1)', target)"));
+  void acceptsGenericFunctionThatStatesItsTargets() throws Exception {
+    executeSql(
+        TABLES
+            + formatInsertingFunction(
+                "format('INSERT INTO %I VALUES (1)', target) -- phasegate: does not insert into items\n"));
     applyChange(ColumnTriggerTest::addSize);
-    executeAs(2, "SELECT add_row('items')");
-    assertThat(executeSql("SELECT size FROM items")).containsExactly("1");
+    assertThat(describeTable()).contains("size integer");
+  }
+
+  @Test
+  void refusesTriggerThatOwnerCannotCreateAgain() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (title text); ALTER TABLE items OWNER TO pg_monitor;
+        GRANT USAGE ON SCHEMA public TO pg_monitor; CREATE SCHEMA closed;
+        CREATE FUNCTION closed.audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        REVOKE ALL ON FUNCTION closed.audit FROM PUBLIC;
+        CREATE TRIGGER audit AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION closed.audit()
+        """);
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      TestDatabase.executeSql(connection, "SET ROLE pg_monitor");
+      assertThat(
+              new ApplicationTriggers(TableName.ofSqlTable("items"))
+                  .listRefusals(Pipeline.createUnchecked(connection)))
+          .satisfiesExactly(
+              refusal -> assertThat(refusal).contains("GRANT EXECUTE ON FUNCTION closed.audit()"),
+              refusal -> assertThat(refusal).contains("GRANT USAGE ON SCHEMA closed"));
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.postgres.table.TableMapping;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
 import java.sql.SQLException;

@@ -11,6 +11,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueStore;
+import io.phasegate.internal.postgres.jdbc.ConnectionPool;
+import io.phasegate.internal.postgres.jdbc.Database;
+import io.phasegate.internal.postgres.jdbc.JdbcUrl;
+import io.phasegate.internal.postgres.jdbc.Pipeline;
+import io.phasegate.internal.postgres.jdbc.Sql;
+import io.phasegate.internal.postgres.store.Catalog;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.FenceDeliveriesRequest;
@@ -99,7 +105,9 @@ class ConnectionSafetyTest extends TableFixture {
     setStandbyNames("absent");
     try (Database database =
         new Database(
-            new ConnectionPool(new JdbcUrl(POSTGRES.database.server.getUri())),
+            new ConnectionPool(
+                () -> new JdbcUrl(POSTGRES.database.server.getUri()),
+                POSTGRES.database.environment),
             1,
             POSTGRES.database.environment)) {
       Sql write = Sql.of("SELECT FROM phasegate.schema_version FOR KEY SHARE");

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.LocatorRange;

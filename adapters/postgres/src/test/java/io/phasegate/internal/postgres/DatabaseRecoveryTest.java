@@ -5,12 +5,23 @@ import static io.phasegate.store.conformance.TableFixtures.createCommit;
 import static io.phasegate.store.conformance.TableFixtures.createGet;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.SqlSession;
 import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.internal.postgres.jdbc.ConnectionPool;
+import io.phasegate.internal.postgres.jdbc.Database;
+import io.phasegate.internal.postgres.jdbc.JdbcUrl;
+import io.phasegate.internal.postgres.jdbc.Pipeline;
+import io.phasegate.internal.postgres.jdbc.Sql;
+import io.phasegate.internal.postgres.recovery.ServerSurvey;
+import io.phasegate.internal.postgres.store.Catalog;
+import io.phasegate.internal.postgres.store.FencedSession;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.CompletePendingWorkRequest;
@@ -29,11 +40,11 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.hostchooser.GlobalHostStatusTracker;
 import org.postgresql.hostchooser.HostStatus;
@@ -247,10 +258,10 @@ class DatabaseRecoveryTest extends TableFixture {
       HostSpec host = driverConnection.getQueryExecutor().getHostSpec();
 
       GlobalHostStatusTracker.reportHostStatus(host, HostStatus.Secondary);
-      assertThat(ServerSurvey.readHighestEpoch(url)).isEqualTo(NEXT_EPOCH);
+      assertThat(new ServerSurvey(() -> url).readHighestEpoch()).isEqualTo(NEXT_EPOCH);
 
       GlobalHostStatusTracker.reportHostStatus(host, HostStatus.Secondary);
-      try (ConnectionPool pool = new ConnectionPool(url)) {
+      try (ConnectionPool pool = new ConnectionPool(() -> url, POSTGRES.database.environment)) {
         pool.reportWrongServer(pool.borrowConnection());
         assertThat(
                 TestDatabase.executeSql(
@@ -261,18 +272,52 @@ class DatabaseRecoveryTest extends TableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "that role cannot run the check", withExceptions = AssertionError.class)
   void refusesOtherDatabaseForRoleWithoutAccessToSchema() throws Exception {
-    raiseFence(1, 1, 1);
-    pollStore(getStore());
-    executeSql("UPDATE phasegate.heartbeats SET cluster_id = 7; CREATE ROLE schemaless_reporter");
+    awaitResult(getStore().raiseFence(createFenceRequest(createClusterState(1, 7), 0)));
+    executeSql("CREATE ROLE schemaless_reporter");
     RequestHeader header = RequestHeader.newBuilder().setEpoch(NEXT_EPOCH).setClusterId(7).build();
     try (Connection connection = DriverManager.getConnection(POSTGRES.database.server.getUri())) {
       TestDatabase.executeSql(connection, "SET ROLE schemaless_reporter");
+      SqlSession session = getStore().openSqlSession(connection, new TreeMap<>());
 
-      assertThat(
-              getStore().openSqlSession(connection, new TreeMap<>()).findDatabaseMismatch(header))
+      assertThat(session.findDatabaseMismatch(header)).isPresent();
+      awaitResult(getStore().raiseFence(createFenceRequest(createClusterState(NEXT_EPOCH, 7), 1)));
+      assertThat(session.findDatabaseMismatch(header)).isEmpty();
+      assertThat(session.findDatabaseMismatch(header.toBuilder().setClusterId(8).build()))
           .isPresent();
+    }
+  }
+
+  @Test
+  void repeatsCallWithoutEpochUntilSuspensionEnds() throws Exception {
+    raiseFence(1, 1, 1);
+    executeSql("SELECT phasegate.accept_data_loss()");
+
+    CompletableFuture<?> call =
+        getStore().completePendingWork(CompletePendingWorkRequest.getDefaultInstance());
+    assertFailure(getStore().getRow(createGet(1, "a").build()), ErrorCode.STALE_EPOCH);
+    resumeStore(getStore(), pollStore(getStore()));
+
+    assertThatCode(() -> awaitResult(call)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void recoversOnServerThatRefusesFunctionsOfWriteAheadLog() throws Exception {
+    executeSql(
+        "CREATE ROLE managed LOGIN; CREATE SCHEMA phasegate AUTHORIZATION managed; GRANT CREATE ON DATABASE postgres TO managed; REVOKE EXECUTE ON FUNCTION pg_current_wal_lsn, pg_walfile_name FROM PUBLIC");
+    try (PostgresTable table =
+        openTable(POSTGRES.database.server.getUri().replace("user=phasegate", "user=managed"))) {
+      awaitResult(table.raiseFence(createFenceRequest(createState(1, 1, 1), 0)));
+      assertThat(pollStore(table).getSuspended()).isFalse();
+
+      POSTGRES.database.server.restart();
+
+      assertThat(pollStore(table))
+          .extracting(
+              RecoveryState::getSuspended,
+              RecoveryState::getFormerServerMayRun,
+              RecoveryState::getFormerServerMayServe)
+          .containsExactly(true, true, false);
     }
   }
 
@@ -291,7 +336,9 @@ class DatabaseRecoveryTest extends TableFixture {
               .getUri()
               .replaceFirst("(:\\d+)/", "$1," + standby.getUri().split("/", -1)[2] + "/");
       for (int surveyCount = 0; surveyCount < 30; surveyCount++) {
-        assertThat(ServerSurvey.readHighestEpoch(new JdbcUrl(url + "&loadBalanceHosts=true")))
+        assertThat(
+                new ServerSurvey(() -> new JdbcUrl(url + "&loadBalanceHosts=true"))
+                    .readHighestEpoch())
             .isEqualTo(NEXT_EPOCH);
       }
 

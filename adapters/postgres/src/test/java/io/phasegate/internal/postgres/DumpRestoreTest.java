@@ -3,13 +3,21 @@ package io.phasegate.internal.postgres;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.core.store.FencedStore;
 import io.phasegate.harness.servers.PostgresInstallation;
+import io.phasegate.internal.postgres.jdbc.Pipeline;
+import io.phasegate.internal.postgres.jdbc.Sql;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.StoreKind;
 import java.io.IOException;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code pg_restore --clean} beside a transaction of the library. */
@@ -47,6 +55,29 @@ class DumpRestoreTest extends TableFixture {
     raiseFence(1, 1, 1);
 
     waitForSuccess(startProgram("pg_restore", "--clean", "--single-transaction", dump));
+  }
+
+  /** The schema of an earlier release lacks later objects, so its dump does not drop them. */
+  @ParameterizedTest
+  @CsvSource({"1, phasegate.(schema_version|control)", "10, phasegate.(schema_version|heartbeats)"})
+  void suspendsCacheEntriesAfterCleanRestoreOfEarlierRelease(int version, String tablePattern)
+      throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(getStore().getRecoveryState(0));
+    String dump = directory.resolve("dump").toString();
+    executeSql("UPDATE phasegate.schema_version SET version = " + version);
+    waitForSuccess(
+        startProgram("pg_dump", "--format=custom", "--table=" + tablePattern, "--file=" + dump));
+
+    waitForSuccess(startProgram("pg_restore", "--clean", dump));
+
+    try (FencedStore coordinator = POSTGRES.database.openStore(StoreKind.TABLE)) {
+      RecoveryState state = awaitResult(coordinator.getRecoveryState(0));
+      assertThat(state.getSuspended()).isTrue();
+      assertThat(state.getIntact()).isFalse();
+      assertThatThrownBy(() -> awaitResult(coordinator.checkHealth(0)))
+          .hasMessageContaining("restore the dump again into an empty database");
+    }
   }
 
   /**

@@ -3,6 +3,11 @@ package io.phasegate.internal.postgres;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.internal.postgres.jdbc.Pipeline;
+import io.phasegate.internal.postgres.jdbc.Sql;
+import io.phasegate.internal.postgres.jdbc.SqlErrors;
+import io.phasegate.internal.postgres.store.EpochFence;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;

@@ -6,6 +6,8 @@ import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.internal.postgres.jdbc.Pipeline;
+import io.phasegate.internal.postgres.jdbc.Sql;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
@@ -45,6 +47,37 @@ class FenceTest extends TableFixture {
       assertThatThrownBy(() -> TestDatabase.executeSql(stale, INSERTION))
           .hasMessageContaining("STALE_EPOCH: epoch=1 is below minimumEpoch=2");
     }
+  }
+
+  /** PostgreSQL 18 reports no value of a sequence to such a role, where earlier releases fail. */
+  @Test
+  void refusesRoleThatCannotReadFence() throws SQLException {
+    raiseFence(2, 1, 1);
+    executeSql(
+        """
+        CREATE ROLE billing; GRANT USAGE ON SCHEMA phasegate TO billing;
+        GRANT ALL ON ALL TABLES IN SCHEMA phasegate TO billing; GRANT USAGE ON SEQUENCE phasegate.revisions TO billing
+        """);
+
+    assertThat(List.of(USE_FIRST_EPOCH + INSERTION, "SELECT phasegate.check_epoch(1, 0)"))
+        .allSatisfy(
+            sql ->
+                assertThatThrownBy(() -> executeSql("SET ROLE billing; " + sql))
+                    .hasMessageContaining("permission denied for sequence table_fence"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT phasegate.check_epoch(NULL, 0)",
+        "SELECT phasegate.lock_epoch('phasegate.table_fence', NULL, NULL)",
+        "ALTER SEQUENCE phasegate.table_fence RESTART 2; SELECT phasegate.check_epoch(1, 0)",
+        "DELETE FROM phasegate.control; SELECT phasegate.start_edit('cart=1')",
+        "SELECT phasegate.check_identity('TABLE', NULL, 7, 1)"
+      })
+  void refusesCheckWithUnknownValue(String sql) {
+    assertThatThrownBy(() -> executeSql(sql))
+        .hasMessageFindingMatch("STALE_EPOCH|NOT_ADMITTED|has no fence");
   }
 
   @Test
@@ -131,11 +164,11 @@ class FenceTest extends TableFixture {
   }
 
   @Test
-  void terminatesApplicationCommitThatStallsWithOutboxCounter() throws SQLException {
-    String allocation = "SELECT phasegate.allocate_outbox_sequences(1)";
-    try (Connection stalled = beginTransaction("READ COMMITTED", allocation)) {
-      assertThat(executeSql(allocation)).containsExactly("0");
-      assertThat(stalled.isValid(60)).isFalse();
+  void givesEachRunningCommitAnOutboxWriterOfItsOwn() throws SQLException {
+    String lock = "SELECT phasegate.lock_outbox_writer()";
+    try (Connection stalled = beginTransaction("READ COMMITTED", lock)) {
+      assertThat(executeSql(lock)).containsExactly("1");
+      assertThat(TestDatabase.executeSql(stalled, lock)).containsExactly("0");
     }
   }
 

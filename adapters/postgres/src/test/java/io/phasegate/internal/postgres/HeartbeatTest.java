@@ -2,8 +2,11 @@ package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.internal.postgres.Heartbeat.Succession;
-import io.phasegate.internal.postgres.Heartbeat.Suspension;
+import io.phasegate.internal.postgres.recovery.Heartbeat;
+import io.phasegate.internal.postgres.recovery.Heartbeat.FormerServer;
+import io.phasegate.internal.postgres.recovery.Heartbeat.Succession;
+import io.phasegate.internal.postgres.recovery.Heartbeat.Suspension;
+import io.phasegate.internal.postgres.recovery.ServerRun;
 import io.phasegate.protocol.ReplacedServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +17,7 @@ class HeartbeatTest {
   private static final ServerRun FIRST_RUN = new ServerRun("first", "original", "1", "kept");
   private static final ServerRun RUN_AFTER_CRASH =
       new ServerRun("second", "original", "1", "reset");
-  private static final Succession INITIAL = new Succession(0, 0, false, List.of());
+  private static final Succession INITIAL = new Succession(0, 0, false, false, 0, List.of());
   private static final List<ReplacedServer> REPLACED_SERVERS =
       List.of(
           ReplacedServer.newBuilder()
@@ -51,14 +54,22 @@ class HeartbeatTest {
     Heartbeat next =
         createServing(storedCount)
             .createSuccessor(
-                new ServerRun(runId, databaseId, timeline, statisticsResetTime), previous, 0, 5);
+                new ServerRun(runId, databaseId, timeline, statisticsResetTime),
+                previous,
+                0,
+                5,
+                FormerServer.UNKNOWN);
 
     assertThat(next.suspension()).isEqualTo(expected);
     assertThat(next.recoveryId()).isEqualTo(expected == Suspension.NONE ? 0 : 5);
     assertThat(next.count()).isGreaterThan(7);
     assertThat(next.succession().replacedCount()).isEqualTo(expected == Suspension.NONE ? 0 : 7);
     assertThat(next.succession().formerServerMayRun())
-        .isEqualTo(timeline.equals("2") || databaseId.equals("copy"));
+        .isEqualTo(next.succession().formerServerMayServe())
+        .isEqualTo(
+            timeline.equals("2")
+                || databaseId.equals("copy")
+                || (runId.equals("second") && storedCount < 7));
   }
 
   @Test
@@ -66,7 +77,12 @@ class HeartbeatTest {
     Heartbeat stored = new Heartbeat(7, FIRST_RUN, Suspension.DATA_LOSS, 3, INITIAL);
 
     assertThat(
-            stored.createSuccessor(new ServerRun("second", "original", "2", "kept"), stored, 0, 5))
+            stored.createSuccessor(
+                new ServerRun("second", "original", "2", "kept"),
+                stored,
+                0,
+                5,
+                FormerServer.UNKNOWN))
         .extracting(Heartbeat::suspension, Heartbeat::recoveryId)
         .containsExactly(Suspension.DATA_LOSS, 5L);
   }
@@ -93,7 +109,7 @@ class HeartbeatTest {
             FIRST_RUN,
             Suspension.NONE,
             recoveryId,
-            new Succession(checkedGeneration, 0, false, List.of()));
+            new Succession(checkedGeneration, 0, false, false, 0, List.of()));
 
     assertThat(
             stored.isOfListedServer(
@@ -104,9 +120,11 @@ class HeartbeatTest {
   @Test
   void keepsCheckedGenerationThroughPollOfCoordinatorWithoutState() {
     Heartbeat stored =
-        new Heartbeat(9, FIRST_RUN, Suspension.NONE, 6, new Succession(2, 0, false, List.of()));
+        new Heartbeat(
+            9, FIRST_RUN, Suspension.NONE, 6, new Succession(2, 0, false, false, 0, List.of()));
 
-    Heartbeat next = stored.createSuccessor(FIRST_RUN, null, /* generation= */ 0, 7);
+    Heartbeat next =
+        stored.createSuccessor(FIRST_RUN, null, /* generation= */ 0, 7, FormerServer.UNKNOWN);
 
     assertThat(next.isOfListedServer(FIRST_RUN, null, REPLACED_SERVERS)).isFalse();
   }
@@ -116,6 +134,32 @@ class HeartbeatTest {
     Heartbeat stored = new Heartbeat(9, RUN_AFTER_CRASH, Suspension.DATA_LOSS, 6, INITIAL);
 
     assertThat(stored.isOfListedServer(RUN_AFTER_CRASH, stored, REPLACED_SERVERS)).isFalse();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "no departure,                 KNEW_THIS_STANDBY, KNEW_THIS_STANDBY, 0, false",
+    "earlier departure,            KNEW_THIS_STANDBY, KNEW_THIS_STANDBY, 7, false",
+    "departure from first server,  KNEW_THIS_STANDBY, KNEW_THIS_STANDBY, 8, true",
+    "unknown to the first server,  UNKNOWN,           KNEW_THIS_STANDBY, 0, true",
+    "unknown to the second server, KNEW_THIS_STANDBY, UNKNOWN,           0, true"
+  })
+  void needsBothLeasesAfterTwoPromotions(
+      String description,
+      FormerServer first,
+      FormerServer second,
+      long loggedDepartureCount,
+      boolean expected) {
+    Heartbeat stored =
+        createServing(7)
+            .createSuccessor(new ServerRun("second", "original", "2", "kept"), null, 0, 5, first);
+
+    Heartbeat next =
+        stored.createSuccessor(
+            new ServerRun("third", "original", "3", "kept"), stored, 0, 6, second);
+
+    assertThat(next.succession().isFormerServerUnrestricted(loggedDepartureCount))
+        .isEqualTo(expected);
   }
 
   private static Heartbeat createServing(long count) {

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a write does to the columns that its version lacks. */
@@ -55,9 +56,7 @@ class HiddenColumnTest extends SqlTableFixture {
   @ValueSource(
       strings = {
         "DELETE FROM items; INSERT INTO items VALUES (2, 'a')",
-        "DELETE FROM items; INSERT INTO items VALUES (1, 'b')",
         "BEGIN; DELETE FROM items; COMMIT; INSERT INTO items VALUES (1, 'a')",
-        "ALTER TABLE items DROP CONSTRAINT items_pkey; DELETE FROM items; INSERT INTO items VALUES (1, 'a')",
         "SET phasegate.versions = 'items=2'; DELETE FROM items; INSERT INTO items VALUES (1, 'a')"
       })
   void givesNewRowNoValueOfDeletedRow(String statements) throws Exception {
@@ -69,6 +68,144 @@ class HiddenColumnTest extends SqlTableFixture {
     executeTransaction(1, statements);
     assertThat(executeSql("SELECT note IS NULL FROM items")).containsExactly("t");
     assertThat(executeSql("SELECT count(*) FROM phasegate.deleted_rows")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PRIMARY KEY", "NOT NULL UNIQUE"})
+  void convertsReinsertedRowLikeUpdatedOne(String key) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (id int %s, title text, price int);
+        CREATE FUNCTION capitalize() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.title := upper(NEW.title); RETURN NEW; END';
+        CREATE TRIGGER capitalize BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION capitalize()
+        """
+            .formatted(key));
+    applyChange(
+        columns ->
+            columns
+                .addColumn("slug", "text", "lower(title)")
+                .addColumn("size", "int", "length(title)")
+                .addColumn("cents", "int", "price * 100")
+                .dropColumn("price", "cents / 100"));
+    executeAs(
+        2,
+        "INSERT INTO items (id, title, slug, size, cents) SELECT generate_series(1, 4), 'A', 'own', 1, 199");
+
+    executeAs(1, "UPDATE items SET title = 'abc', price = id WHERE id = 1");
+    executeAs(1, "UPDATE items SET title = 'abc', price = 5 WHERE id = 2");
+    executeTransaction(
+        1, "DELETE FROM items WHERE id > 2; INSERT INTO items VALUES (3, 'abc', 1), (4, 'abc', 5)");
+
+    assertThat(executeSql("SELECT (title, slug, size, cents) FROM items ORDER BY id"))
+        .containsExactly(
+            "(ABC,own,3,199)", "(ABC,own,3,500)", "(ABC,own,3,199)", "(ABC,own,3,500)");
+  }
+
+  private void createKeylessRows() throws Exception {
+    executeSql("CREATE TABLE items (title text)");
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "INSERT INTO items VALUES ('a', 'gift'), ('b', NULL), ('b', NULL), ('c', 'x')");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ('new'), ('c'), ('b'), ('a') | (a,gift) (b,) (c,x) (new,)
+          ('b'), ('b'), ('a')          | (a,gift) (b,) (b,)
+          """)
+  void keepsValuesOfKeylessRowsThatAreInsertedUnchanged(String values, String expectedRows)
+      throws Exception {
+    createKeylessRows();
+    executeTransaction(1, "DELETE FROM items; INSERT INTO items VALUES " + values);
+    assertThat(executeSql("SELECT items FROM items ORDER BY 1"))
+        .containsExactly(expectedRows.split(" ", -1));
+    assertThat(executeSql("SELECT count(*) FROM phasegate.deleted_rows")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM items WHERE title = 'a'; INSERT INTO items VALUES ('edited')",
+        "INSERT INTO items VALUES ('edited'); DELETE FROM items WHERE title = 'a'",
+        "WITH deleted AS (DELETE FROM items WHERE title = 'a') INSERT INTO items VALUES ('a')",
+        "UPDATE items SET title = 'a'; DELETE FROM items; INSERT INTO items VALUES ('a')"
+      })
+  void refusesReplacementOfKeylessRowThatHasHiddenValue(String statements) throws Exception {
+    createKeylessRows();
+    assertThatThrownBy(() -> executeTransaction(1, statements)).hasMessageContaining("has no key");
+    assertThat(executeSql("SELECT note FROM items WHERE title = 'a'")).containsExactly("gift");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM items WHERE title = 'b'; INSERT INTO items VALUES ('b')",
+        "UPDATE items SET title = 'b' WHERE title = 'c'"
+      })
+  void deletesKeylessRowAfterWriteThatAddsNoRow(String statements) throws Exception {
+    executeSql(
+        "CREATE TABLE items (title text) PARTITION BY LIST (title); CREATE TABLE b PARTITION OF items FOR VALUES IN ('b'); CREATE TABLE rest PARTITION OF items DEFAULT");
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "INSERT INTO items VALUES ('a', 'gift'), ('b', NULL), ('c', 'x')");
+    executeTransaction(1, statements + "; DELETE FROM items WHERE title = 'a'");
+    assertThat(executeSql("SELECT note FROM items")).containsExactlyInAnyOrder(null, "x");
+  }
+
+  @Test
+  void refusesOnlyInsertThatPrecedesDeleteOfSameDeferrableKey() throws Exception {
+    executeSql("CREATE TABLE items (id int PRIMARY KEY INITIALLY DEFERRED, title text)");
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "INSERT INTO items VALUES (1, 'a', 'gift'), (2, 'b', 'x')");
+    assertThatThrownBy(
+            () ->
+                executeTransaction(
+                    1, "INSERT INTO items VALUES (1, 'c'); DELETE FROM items WHERE title = 'a'"))
+        .hasMessageContaining("before it deletes that row");
+    executeTransaction(
+        1,
+        "INSERT INTO items VALUES (3, 'c'); DELETE FROM items WHERE id < 3; INSERT INTO items VALUES (1, 'd')");
+    assertThat(executeSql("SELECT items FROM items ORDER BY id"))
+        .containsExactly("(1,d,gift)", "(3,c,)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "citext, Ann, ann, anne",
+    "text COLLATE caseless, Ann, ann, anne",
+    "amount, 1.0, 1.00, -1.0",
+    "real, 0, -0, 1",
+    "interval, 1 day, 24 hours, 25 hours",
+    "bpchar, a, 'a ', A",
+    "timestamptz, 2020-01-01 00:00+00, 2020-01-01 01:00+01, 2020-01-01 00:00+01"
+  })
+  void recognizesEqualKeyInOtherNotation(String type, String key, String equalKey, String otherKey)
+      throws Exception {
+    executeSql(
+        """
+        CREATE EXTENSION citext; CREATE DOMAIN amount AS numeric;
+        CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE items (id %s, title text, PRIMARY KEY (id) INCLUDE (title))
+        """
+            .formatted(type));
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "INSERT INTO items VALUES ('%s', 'a', 'gift')".formatted(key));
+    executeTransaction(
+        1,
+        "DELETE FROM items; SET LOCAL TimeZone = 'Asia/Tokyo'; INSERT INTO items VALUES ('%s', 'other'), ('%s', 'equal')"
+            .formatted(otherKey, equalKey));
+    assertThat(executeSql("SELECT (title, note) FROM items ORDER BY title"))
+        .containsExactly("(equal,gift)", "(other,)");
+  }
+
+  @Test
+  void replacesKeylessRowWhoseLossIsAccepted() throws Exception {
+    executeSql("CREATE TABLE items (title text, alias text); INSERT INTO items VALUES ('a', 'x')");
+    applyChange(columns -> columns.dropColumnAcceptingLoss("alias", "NULL"));
+    executeTransaction(2, "DELETE FROM items; INSERT INTO items (title) VALUES ('b')");
+    assertThat(executeSql("SELECT items FROM items")).containsExactly("(b,)");
   }
 
   @Test

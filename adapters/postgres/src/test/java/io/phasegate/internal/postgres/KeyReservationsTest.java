@@ -5,6 +5,8 @@ import static io.phasegate.store.conformance.TableFixtures.createGet;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.postgres.table.KeyReservations;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.StoreKind;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,16 @@
 package io.phasegate.internal.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.core.store.SqlSession;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition that is created after {@code enforce}. */
 class LaterPartitionTest extends SqlTableFixture {
@@ -16,22 +21,38 @@ class LaterPartitionTest extends SqlTableFixture {
     executeSql("CREATE TABLE later_items PARTITION OF items DEFAULT");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE later_items",
+        "SELECT 1; truncate table notes, only public.\"later_items\" restart identity",
+        "DO $$ BEGIN IF true THEN TRUNCATE later_items; END IF; END $$",
+        "DO $$ BEGIN EXECUTE 'TRUNCATE later_items'; END $$"
+      })
+  void wrapperRefusesTruncate(String sql) throws SQLException {
+    executeSql(
+        "CREATE TABLE logs (id int) PARTITION BY LIST (id); CREATE TABLE notes PARTITION OF logs DEFAULT");
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      SqlSession session = POSTGRES.table.openSqlSession(connection, new TreeMap<>());
+      assertThatThrownBy(() -> session.tagStatements(sql, null)).hasMessageContaining("use DELETE");
+      assertThat(session.tagStatements("TRUNCATE notes", null).text()).endsWith("TRUNCATE notes");
+    }
+  }
+
+  /** A partition inherits only row triggers. */
   @Test
-  @ExpectedToFail(
-      value = "a partition inherits only row triggers",
-      withExceptions = AssertionError.class)
-  void refusesTruncate() {
-    assertTruncateIsRefused();
+  void letsClientWithoutLibraryTruncate() throws SQLException {
+    executeAs(1, "INSERT INTO items (id) VALUES (1)");
+
+    executeSql("TRUNCATE later_items");
+
+    assertThat(executeSql("TABLE items")).isEmpty();
   }
 
   @Test
   void refusesTruncateAfterRepeatedEnforce() throws SQLException {
     executeSql("SELECT phasegate.enforce_sql_table('items')");
 
-    assertTruncateIsRefused();
-  }
-
-  private static void assertTruncateIsRefused() {
     assertThatThrownBy(() -> executeSql("TRUNCATE later_items")).hasMessageContaining("use DELETE");
   }
 }

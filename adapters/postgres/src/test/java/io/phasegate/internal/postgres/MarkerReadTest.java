@@ -3,6 +3,7 @@ package io.phasegate.internal.postgres;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.postgres.table.Revisions;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.InboxMarker;

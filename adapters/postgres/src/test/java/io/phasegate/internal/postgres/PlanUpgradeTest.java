@@ -57,10 +57,28 @@ class PlanUpgradeTest extends SqlTableFixture {
   }
 
   @Test
+  void refusesUpgradeWhileBuildsUseConversionThatDependsOnTimeZone() throws Exception {
+    executeSql("CREATE TABLE items (local_time timestamp)");
+    applyChange(
+        columns -> columns.addColumn("instant", "timestamptz", "local_time AT TIME ZONE 'UTC'"));
+    downgradeChange();
+    executeSql("UPDATE phasegate.schema_version SET version = 10");
+    POSTGRES.database.checkUpgrade();
+    executeSql(
+        "UPDATE phasegate.column_changes SET plan = replace(plan, ' AT TIME ZONE ''UTC''::text', '')");
+
+    assertThatThrownBy(POSTGRES.database::checkUpgrade)
+        .hasMessageContainingAll("version=2 of table=items", "TimeZone", "phasegate rollback");
+
+    executeSql("UPDATE phasegate.column_changes SET stage = 'BUILD_INDEXES'");
+    POSTGRES.database.checkUpgrade();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "nothing records the time zone of the converted rows",
       withExceptions = AssertionError.class)
-  void convertsAlikeInEachTimeZoneIfBuildsUseChange() throws Exception {
+  void convertsAlikeInEachTimeZoneIfRelease030HasContinuedChange() throws Exception {
     executeSql("CREATE TABLE items (local_time timestamp)");
     applyChange(
         columns -> columns.addColumn("instant", "timestamptz", "local_time AT TIME ZONE 'UTC'"));

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.harness.servers.PostgresInstallation;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.protocol.StoreKind;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -16,11 +17,12 @@ import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** Gives a test class one server, and each test an empty database with an open table and queue. */
-final class PostgresExtension implements BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+public final class PostgresExtension
+    implements BeforeEachCallback, AfterEachCallback, AfterAllCallback {
   private final Supplier<Path> directory;
-  TestDatabase database;
+  public TestDatabase database;
   PostgresTable table;
-  QueueStore queue;
+  public QueueStore queue;
 
   PostgresExtension(Supplier<Path> directory) {
     this.directory = directory;

@@ -5,8 +5,12 @@ import static io.phasegate.store.conformance.QueueFixtures.createReceive;
 import static io.phasegate.store.conformance.QueueFixtures.getPayloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.store.QueueStore;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.AwaitMessagesRequest;
+import io.phasegate.protocol.AwaitMessagesResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ErrorCode;
@@ -20,6 +24,8 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.store.conformance.QueueConformance;
 import io.phasegate.store.conformance.QueueFixtures;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -186,5 +192,185 @@ class PostgresQueueTest extends QueueConformance {
         .extracting(received -> received.getMessage().getSequence())
         .containsExactly(2L);
     assertThat(getStatus().getPendingCount()).isEqualTo(2);
+  }
+
+  @Test
+  void deliversMessageOfTransactionWithoutWaitingForEarlierOne() throws Exception {
+    createServedQueue();
+    try (Connection earlier = beginEnqueue("REPEATABLE READ", 1, "a")) {
+      try (Connection later = beginEnqueue("REPEATABLE READ", 1, "b")) {
+        TestDatabase.executeSql(later, "COMMIT");
+      }
+      assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("b");
+      TestDatabase.executeSql(earlier, "COMMIT");
+    }
+
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("a");
+    assertThat(POSTGRES.database.executeSql("SELECT queue FROM phasegate.outbox")).isEmpty();
+  }
+
+  @Test
+  void letsNoMessageOfOlderEpochCommitAfterFence() throws Exception {
+    createServedQueue();
+    try (Connection stalled = beginEnqueue("READ COMMITTED", 1, "a")) {
+      raiseFence(2, 1, 1);
+      assertThat(stalled.isValid(60)).isFalse();
+    }
+
+    assertStoredInOutbox(/* epoch= */ 1);
+  }
+
+  @Test
+  void usesOutboxInDatabaseFromWhichQueueHasMoved() throws Exception {
+    createServedQueue();
+
+    assertStoredInOutbox(Generations.getFirstEpoch(1));
+  }
+
+  @Test
+  void usesOutboxInCopyOfDatabaseThatCoordinatorDoesNotUseForQueue() throws Exception {
+    createServedQueue();
+    POSTGRES.database.executeSql(
+        "UPDATE phasegate.heartbeats SET run_id = 'original' WHERE store = 'QUEUE'");
+
+    assertStoredInOutbox(/* epoch= */ 1);
+  }
+
+  @Test
+  void countsDelayOfTransactionalMessageFromItsCommit() throws Exception {
+    createServedQueue();
+    try (Connection connection =
+        POSTGRES.database.beginTransaction("READ COMMITTED", "SELECT pg_sleep(0.1)")) {
+      TestDatabase.executeSql(connection, formatEnqueue(1, "a"));
+      assertThat(
+              TestDatabase.executeSql(
+                  connection,
+                  "SELECT ready_at >= now() + interval '0.1 s' FROM phasegate.messages"))
+          .containsExactly("t");
+    }
+  }
+
+  @Test
+  void postponesMessageOfTransactionThatChangesManyCachedRows() throws Exception {
+    createServedQueue();
+    POSTGRES.database.executeSql(formatEnqueue(1, "a", /* minDelayMillis= */ 50));
+    try (Connection connection =
+        POSTGRES.database.beginTransaction("READ COMMITTED", formatEnqueue(1, "b", 50))) {
+      TestDatabase.executeSql(
+          connection,
+          """
+          CREATE TEMP TABLE earlier ON COMMIT DROP AS TABLE phasegate.messages;
+          SELECT count(phasegate.record_change('items', key::text)::text) FROM generate_series(1, 600) key
+          """);
+
+      assertThat(
+              TestDatabase.executeSql(
+                  connection,
+                  """
+                  SELECT m.ready_at - e.ready_at FROM phasegate.messages m
+                    JOIN earlier e USING (producer_id, producer_sequence) ORDER BY m.payload
+                  """))
+          .containsExactly("00:00:00", "00:00:00.1792");
+    }
+  }
+
+  @Test
+  void refusesWaitWithInvalidNameAndWakesOtherWaiter() {
+    createServedQueue();
+    AwaitMessagesRequest.Builder invalid = QueueFixtures.createAwait(10_000).toBuilder();
+    invalid.getPartitionBuilder().setQueue("\0");
+    CompletableFuture<AwaitMessagesResponse> waiting =
+        getStore().awaitMessages(QueueFixtures.createAwait(10_000));
+
+    assertFailure(getStore().awaitMessages(invalid.build()), ErrorCode.INVALID_ARGUMENT);
+    enqueuePayloads("1");
+
+    assertThat(awaitResult(waiting).getReady()).isTrue();
+  }
+
+  @Test
+  void receivesMessagesThatArriveWhileItWaitsForAnotherReceive() throws Exception {
+    enqueuePayloads("1");
+    TestDatabase database = POSTGRES.database;
+    List<CompletableFuture<ReceiveResponse>> responses;
+    try (Connection unused =
+        database.beginTransaction(
+            "READ COMMITTED", "SELECT FROM phasegate.partitions FOR UPDATE")) {
+      responses =
+          Stream.generate(() -> getStore().receiveMessages(createReceive(1).build()))
+              .limit(2)
+              .toList();
+      TestDatabase.waitUntil(
+          () -> database.executeSql("SELECT pid FROM pg_locks WHERE NOT granted").size() == 2);
+      enqueuePayloads("2", "3");
+    }
+
+    assertThat(
+            responses.stream()
+                .flatMap(response -> getPayloads(awaitResult(response).getMessagesList()).stream()))
+        .containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void answersReceiveWithoutMessagesWhileManyOthersWait() throws Exception {
+    enqueuePayloads("1");
+    TestDatabase database = POSTGRES.database;
+    JsonNode options =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("url", database.server.getUri())
+            .put("connections", 32);
+    try (QueueStore store = (QueueStore) database.openStore(StoreKind.QUEUE, options)) {
+      List<CompletableFuture<ReceiveResponse>> responses;
+      try (Connection unused =
+          database.beginTransaction(
+              "READ COMMITTED", "SELECT FROM phasegate.partitions FOR UPDATE")) {
+        responses =
+            Stream.generate(() -> store.receiveMessages(createReceive(1).build()))
+                .limit(32)
+                .toList();
+        TestDatabase.waitUntil(() -> responses.stream().anyMatch(CompletableFuture::isDone));
+      }
+
+      assertThat(
+              responses.stream()
+                  .flatMap(
+                      response -> getPayloads(awaitResult(response).getMessagesList()).stream()))
+          .containsExactly("1");
+    }
+  }
+
+  /** Creates an empty queue, in a database that has the coordinator's heartbeat. */
+  private void createServedQueue() {
+    enqueuePayloads("first");
+    settleMessages(Settlement.Action.ACKNOWLEDGE, receiveMessages(createReceive(1)));
+    raiseFence(1, 1, 1);
+    awaitResult(getStore().getRecoveryState(0));
+    awaitResult(POSTGRES.table.getRecoveryState(0));
+  }
+
+  private static void assertStoredInOutbox(long epoch) throws SQLException {
+    TestDatabase database = POSTGRES.database;
+    assertThat(database.executeSql(formatEnqueue(epoch, "a"))).containsExactly("1");
+    assertThat(database.executeSql("SELECT sequence FROM phasegate.outbox")).containsExactly("1");
+    assertThat(database.executeSql("SELECT queue FROM phasegate.messages")).isEmpty();
+  }
+
+  private static Connection beginEnqueue(String isolationLevel, long epoch, String payload)
+      throws SQLException {
+    return POSTGRES.database.beginTransaction(isolationLevel, formatEnqueue(epoch, payload));
+  }
+
+  private static String formatEnqueue(long epoch, String payload) {
+    return formatEnqueue(epoch, payload, /* minDelayMillis= */ 0);
+  }
+
+  private static String formatEnqueue(long epoch, String payload, long minDelayMillis) {
+    return """
+        SELECT first_sequence FROM phasegate.partitions, phasegate.add_messages(
+          %d, (SELECT cluster_id FROM phasegate.heartbeats WHERE store = 'QUEUE'), %d,
+          '{1}', '{%s}', '{NULL}', '{NULL}', ARRAY[format], ARRAY[queue], '{0}')
+        """
+        .formatted(epoch, minDelayMillis, payload);
   }
 }

@@ -2,6 +2,7 @@ package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.store.conformance.TableConformance;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static io.phasegate.store.conformance.TableFixtures.createGet;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.protocol.CommitResponse;
@@ -72,9 +73,6 @@ class PrimaryLeaseTest extends TableFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the primary knows only the name and the address of a standby",
-      withExceptions = AssertionError.class)
   void acceptsNoOtherStandbyWithNameAndAddressOfKnownOne() throws Exception {
     assertThat(renewsLeaseThroughOtherStandby()).isFalse();
   }
@@ -109,10 +107,49 @@ class PrimaryLeaseTest extends TableFixture {
   }
 
   @Test
-  void forgetsRemovedStandby() throws Exception {
+  void acceptsNamedStandbyAfterItsReconnection() throws Exception {
+    forgetStandbys();
+    standby.close();
+    waitForStandbyCount(0);
+    String setting = FailoverTest.formatStandbySetting(POSTGRES.database.server, "replica");
+    standby = POSTGRES.database.server.startStandby(directory, List.of(setting));
+    pollUntilStandbyIsCounted();
+
+    assertThat(renewsLeaseThroughOtherStandby(setting)).isTrue();
+  }
+
+  @Test
+  void servesNothingAfterCrashHasRemovedLease() throws Exception {
+    executeSql("TRUNCATE phasegate.primary_leases, phasegate.known_standbys");
+
+    assertThatThrownBy(() -> executeSql("SELECT phasegate.confirm_primary('TABLE')"))
+        .hasMessageContaining("waits for the coordinator");
+    assertThat(executeSql("SELECT phasegate.get_lease_millis()")).containsExactly("0");
+  }
+
+  @Test
+  void stillDependsOnStandbyAfterCrashHasRemovedLease() throws Exception {
+    standby.kill();
+    waitForStandbyCount(0);
+    executeSql("TRUNCATE phasegate.primary_leases, phasegate.known_standbys");
+    awaitResult(getStore().getRecoveryState(0));
+
+    assertDependsOnStandby();
+  }
+
+  @Test
+  void forgetsRemovedStandbyOnceItsDepartureIsLogged() throws Exception {
     standby.kill();
     waitForStandbyCount(0);
     executeSql("UPDATE phasegate.known_standbys SET standby_time = now() - interval '11 seconds'");
+    awaitResult(getStore().getRecoveryState(0));
+    executeSql("TRUNCATE phasegate.primary_leases, phasegate.known_standbys");
+    long departureCount = awaitResult(getStore().getRecoveryState(0)).getStandbyDepartureCount();
+    awaitResult(getStore().getRecoveryState(0));
+    assertDependsOnStandby();
+
+    getStore().recordLoggedDeparture(0, departureCount);
+    awaitResult(getStore().getRecoveryState(0));
     awaitResult(getStore().getRecoveryState(0));
     expireLease();
 
@@ -126,7 +163,7 @@ class PrimaryLeaseTest extends TableFixture {
     try {
       standby.restart();
       waitForStandbyCount(2);
-      executeSql("DELETE FROM phasegate.primary_leases; DELETE FROM phasegate.known_standbys");
+      forgetStandbys();
       pollUntilStandbyIsCounted();
       expireLease();
 
@@ -134,6 +171,17 @@ class PrimaryLeaseTest extends TableFixture {
     } finally {
       sendSignal("CONT", senderId);
     }
+  }
+
+  private static void assertDependsOnStandby() throws Exception {
+    expireLease();
+    assertThatThrownBy(() -> executeSql("SELECT phasegate.confirm_primary('TABLE')"))
+        .hasMessageContaining("standbyCount=1");
+  }
+
+  private static void forgetStandbys() throws Exception {
+    executeSql(
+        "TRUNCATE phasegate.primary_leases, phasegate.known_standbys; UPDATE phasegate.heartbeats SET standbys = '[]'");
   }
 
   private static void sendSignal(String signal, String processId) throws Exception {

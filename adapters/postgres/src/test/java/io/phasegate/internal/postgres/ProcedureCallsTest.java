@@ -3,6 +3,8 @@ package io.phasegate.internal.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.store.SqlSession.Property;
+import io.phasegate.internal.postgres.statement.ProcedureCalls;
+import io.phasegate.internal.postgres.statement.StatementTagger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.ColumnChanges;
 import io.phasegate.core.format.SqlTable;
+import io.phasegate.internal.postgres.column.ColumnChangeReport;
 import io.phasegate.protocol.AdvanceColumnsRequest;
 import io.phasegate.protocol.AdvanceColumnsResponse;
 import io.phasegate.protocol.FleetState;

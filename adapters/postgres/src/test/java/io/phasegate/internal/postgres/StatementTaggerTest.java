@@ -3,6 +3,7 @@ package io.phasegate.internal.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.store.SqlSession.Property;
+import io.phasegate.internal.postgres.statement.StatementTagger;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

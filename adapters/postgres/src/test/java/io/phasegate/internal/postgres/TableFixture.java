@@ -5,6 +5,8 @@ import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static io.phasegate.store.conformance.TableFixtures.createCommit;
 import static io.phasegate.store.conformance.TableFixtures.createGet;
 
+import io.phasegate.internal.postgres.table.PostgresTable;
+import io.phasegate.internal.postgres.table.TableMapping;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.Envelope;
@@ -21,13 +23,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The steps that the tests of PostgreSQL's own behaviour share. */
-abstract class TableFixture extends FencedStoreFixture {
-  static final Envelope OLD_RECORD = createEnvelope(1, "1");
+public abstract class TableFixture extends FencedStoreFixture {
+  public static final Envelope OLD_RECORD = createEnvelope(1, "1");
 
   @TempDir static Path directory;
 
   @RegisterExtension
-  static final PostgresExtension POSTGRES = new PostgresExtension(() -> directory);
+  public static final PostgresExtension POSTGRES = new PostgresExtension(() -> directory);
 
   @Override
   protected final PostgresTable getStore() {
@@ -39,7 +41,7 @@ abstract class TableFixture extends FencedStoreFixture {
     return TestDatabase.awaitResult(future);
   }
 
-  static List<String> executeSql(String sql) throws SQLException {
+  public static List<String> executeSql(String sql) throws SQLException {
     return POSTGRES.database.executeSql(sql);
   }
 
@@ -48,11 +50,11 @@ abstract class TableFixture extends FencedStoreFixture {
     return POSTGRES.database.beginTransaction(isolationLevel, sql);
   }
 
-  final CompletableFuture<CommitResponse> sendWrite(long epoch, RowWrite.Builder write) {
+  public final CompletableFuture<CommitResponse> sendWrite(long epoch, RowWrite.Builder write) {
     return getStore().commit(createCommit(getStore(), epoch, write).build());
   }
 
-  final GetRowResponse getRow(long epoch, String key) {
+  public final GetRowResponse getRow(long epoch, String key) {
     return awaitResult(getStore().getRow(createGet(epoch, key).build()));
   }
 
@@ -66,7 +68,7 @@ abstract class TableFixture extends FencedStoreFixture {
   }
 
   /** Runs baseline and enforce on a table whose key column is {@code id}. */
-  final void baselineAndEnforceTable(
+  public final void baselineAndEnforceTable(
       String format, String table, Map<String, TableMapping.Column> fields) {
     awaitResult(
         getStore()

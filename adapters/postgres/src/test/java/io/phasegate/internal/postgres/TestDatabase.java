@@ -27,7 +27,7 @@ import java.util.concurrent.CompletionException;
 /**
  * A server in its own temporary directory, with direct SQL access as code without the library has.
  */
-final class TestDatabase implements AutoCloseable {
+public final class TestDatabase implements AutoCloseable {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
   final PostgresServer server;
@@ -46,7 +46,13 @@ final class TestDatabase implements AutoCloseable {
         .openStore(kind, new StoreConfig("postgres", 1, 1, List.of(), options), environment);
   }
 
-  Connection openConnection() throws SQLException {
+  void checkUpgrade() {
+    JsonNode options = JsonNodeFactory.instance.objectNode().put("url", server.getUri());
+    new PostgresProvider()
+        .checkUpgrade(StoreKind.TABLE, new StoreConfig("postgres", 1, 1, List.of(), options));
+  }
+
+  public Connection openConnection() throws SQLException {
     return DriverManager.getConnection(server.getUri());
   }
 

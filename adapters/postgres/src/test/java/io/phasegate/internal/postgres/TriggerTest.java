@@ -8,6 +8,7 @@ import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.internal.postgres.store.RecordLocator;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.ChangedRows;
 import io.phasegate.protocol.CommitRequest;

@@ -2,6 +2,9 @@ package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.postgres.statement.SqlLexer;
+import io.phasegate.internal.postgres.statement.TableReferences;
+import io.phasegate.internal.postgres.statement.UndeclaredTables;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import java.util.Set;

@@ -7,6 +7,7 @@ import static io.phasegate.store.conformance.StoreFixtures.createScan;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.postgres.table.TableMapping;
 import io.phasegate.protocol.Envelope;
 import java.sql.SQLException;
 import java.util.List;
@@ -108,6 +109,14 @@ class WrittenNotationTest extends TableFixture {
 
     raiseFence(3, 2, 2);
     assertThat(readPayload(3)).isEqualTo("{\"v\":15.0000}");
+
+    assertThat(countResiduals()).containsOnlyKeys(1);
+    scanShards(
+        createScan(3, 0, 2).setMinResidualVersion(2),
+        (scan, page) ->
+            sendConversions(List.of(createConversion(scan, page, envelope -> envelope))));
+    assertThat(countResiduals()).isEmpty();
+    assertThat(executeSql("SELECT phasegate_residuals IS NULL FROM carts")).containsExactly("t");
   }
 
   @Test

@@ -27,6 +27,11 @@ final class EntryCommands {
           new PhasegateException(
               ErrorCode.UNAVAILABLE,
               "the cache server has missed a contract, and has not yet received the entry's conversion from a peer"));
+  private static final EntryReply HISTORY_FULL =
+      createRefusal(
+          new PhasegateException(
+              ErrorCode.OVERLOADED,
+              "the cache server's write history is full; the coordinator must run and reach a second server of the group to trim it"));
 
   private final FencedReplica replica;
   private final ContractedEntries contractedEntries;
@@ -76,7 +81,7 @@ final class EntryCommands {
           addEntry(
               new FunctionCall("fill_entry")
                   .addAddress(command)
-                  .addToken(EntryBatches.getCommandToken(batch, command))
+                  .addToken(EntryBatches.getCommandToken(batch.getShard(), command))
                   .addIdentifier(command.getRevision())
                   .addIdentifier(command.getDerivations()),
               command);
@@ -108,7 +113,7 @@ final class EntryCommands {
     return switch (command.getKind()) {
       case READ -> reply.hasRemaining() ? parseRead(command, reply) : NOT_COPIED;
       case RESERVE -> reply.hasRemaining() ? parseReservation(command, reply) : NOT_COPIED;
-      case SET, DELETE -> parseWrite(reply);
+      case SET, DELETE -> reply.hasRemaining() ? parseWrite(reply) : HISTORY_FULL;
       default -> EntryReply.getDefaultInstance();
     };
   }
@@ -134,7 +139,7 @@ final class EntryCommands {
   private static FunctionCall createWrite(String functionName, EntryCommand command) {
     return new FunctionCall(functionName)
         .addAddress(command)
-        .addIdentifier(EntryBatches.getWriteRevision(command))
+        .addIdentifier(EntryBatches.getWriteRevision(command.getKind(), command.getRevision()))
         .addOrder(command.getOrder())
         .addNumber(Integer.toUnsignedLong(command.getWriterVersion()))
         .addBytes(command.getMergedWrites());

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Copies the cache-only entries of its peers to a started server. Every peer must report a key,
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class EntryCopier {
   private static final Duration PASS_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration START_CHECK_TIMEOUT = Duration.ofMillis(500);
 
   private final Environment environment;
   private final FencedReplica target;
@@ -102,16 +104,31 @@ final class EntryCopier {
   }
 
   /**
-   * Keeps the target from forming a majority for a miss. It must answer if a peer has lost its
-   * memory too, because the remaining server is no majority.
+   * Returns whether the target must refuse absent keys from its start. A peer that is silent may
+   * hold any entry.
    */
+  CompletableFuture<Boolean> checkPeersAtStart() {
+    return mayPeersHoldEntries(/* hasFoundEntry= */ false)
+        .exceptionally(error -> false)
+        .applyToEither(
+            Futures.createDelay(environment, START_CHECK_TIMEOUT).thenApply(unused -> true),
+            Function.identity());
+  }
+
+  /** Keeps the target from forming a majority for a miss. */
   private CompletableFuture<?> refuseAbsentKeys(ReplicaState state, EntryScans.Page page) {
-    if (page.entries().stream().allMatch(EntryScans.ListedEntry::tableBacked)) {
-      return CompletableFuture.allOf();
-    }
+    return mayPeersHoldEntries(
+            !page.entries().stream().allMatch(EntryScans.ListedEntry::tableBacked))
+        .thenCompose(flag -> setAwaitsCopies(state, flag));
+  }
+
+  /** False if a peer has lost its memory too, because the remaining server is no majority. */
+  private CompletableFuture<Boolean> mayPeersHoldEntries(boolean hasFoundEntry) {
     return Futures.collectResults(peers.stream().map(FencedReplica::loadState).toList())
-        .thenCompose(
-            states -> setAwaitsCopies(state, states.stream().noneMatch(ReplicaState::copying)));
+        .thenApply(
+            states ->
+                states.stream().noneMatch(ReplicaState::copying)
+                    && (hasFoundEntry || states.stream().anyMatch(peer -> peer.writeCount() > 0)));
   }
 
   /** A peer that is only slow still has its entries. */

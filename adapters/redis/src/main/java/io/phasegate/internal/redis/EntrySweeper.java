@@ -4,35 +4,59 @@ import io.phasegate.internal.spi.BoundKeys;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.FleetState;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Removes from one server the table-backed entries whose keys a restore or DDL has replaced. They
- * have no TTL, and no write invalidates them. Thread-safe.
+ * Removes from one server the entries that no call replaces: those of an earlier incarnation, and
+ * the table-backed ones whose keys a restore or DDL has replaced. Thread-safe.
  */
 final class EntrySweeper {
-  private record Sweep(String pattern, String currentPrefix) {}
+  private record Sweep(String pattern, String currentPrefix) {
+    FunctionCall createCall() {
+      return new FunctionCall("sweep_entries").addText(pattern).addText(currentPrefix);
+    }
+  }
+
+  /** The sweeps that an incarnation needs under one fence. */
+  private record Plan(long incarnation, List<Sweep> sweeps) {
+    List<FunctionCall> createCalls() {
+      return Stream.concat(
+              sweeps.stream().map(Sweep::createCall),
+              Stream.of(
+                  new FunctionCall("sweep_incarnations")
+                      .addText(FunctionCall.ENTRY_KEY_PREFIX + "*")))
+          .map(call -> call.addNumber(EntryScans.PAGE_SIZE))
+          .toList();
+    }
+  }
 
   private final FencedReplica replica;
-  private List<Sweep> completedSweeps = List.of();
+  private @Nullable Plan completedPlan;
   private boolean running;
 
   EntrySweeper(FencedReplica replica) {
     this.replica = replica;
   }
 
-  /** Starts or continues what the server's {@code fence} needs. A later call repeats a failure. */
-  synchronized void resumeSweeps(FleetState fence) {
+  /**
+   * Starts or continues what the server with {@code state} needs. A later call repeats a failure.
+   */
+  synchronized void resumeSweeps(ReplicaState state) {
     if (running) {
       return;
     }
-    List<Sweep> sweeps =
-        fence.getCacheBindingsList().stream()
-            .filter(binding -> !getCurrentPrefix(fence, binding).equals(binding.getKeyPrefix()))
-            .map(binding -> createSweep(fence, binding))
-            .toList();
-    if (!sweeps.equals(completedSweeps)) {
+    FleetState fence = state.fence();
+    Plan plan =
+        new Plan(
+            state.incarnation(),
+            fence.getCacheBindingsList().stream()
+                .filter(binding -> !getCurrentPrefix(fence, binding).equals(binding.getKeyPrefix()))
+                .map(binding -> createSweep(fence, binding))
+                .toList());
+    if (!plan.equals(completedPlan)) {
       running = true;
-      sweepNextPage(sweeps, 0);
+      sweepNextPage(plan, plan.createCalls());
     }
   }
 
@@ -47,24 +71,19 @@ final class EntrySweeper {
         formatPrefix + getCurrentPrefix(fence, binding));
   }
 
-  private synchronized void sweepNextPage(List<Sweep> sweeps, int index) {
-    if (index == sweeps.size()) {
-      completedSweeps = sweeps;
+  private synchronized void sweepNextPage(Plan plan, List<FunctionCall> calls) {
+    if (calls.isEmpty()) {
+      completedPlan = plan;
       stopSweeping();
       return;
     }
-    FunctionCall call =
-        new FunctionCall("sweep_entries")
-            .addText(sweeps.get(index).pattern())
-            .addText(sweeps.get(index).currentPrefix())
-            .addNumber(EntryScans.PAGE_SIZE);
     replica
-        .runOperation(call, fence -> {})
+        .runOperation(calls.get(0), fence -> {})
         .thenApply(FunctionReply::readFlag)
         .whenComplete(
             (hasEnded, error) -> {
               if (error == null) {
-                sweepNextPage(sweeps, hasEnded ? index + 1 : index);
+                sweepNextPage(plan, calls.subList(hasEnded ? 1 : 0, calls.size()));
               } else {
                 stopSweeping();
               }

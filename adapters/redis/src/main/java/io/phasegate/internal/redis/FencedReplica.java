@@ -5,6 +5,7 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -42,7 +44,7 @@ final class FencedReplica {
     }
   }
 
-  private CompletableFuture<FunctionReply> runOperation(FencedCall call) {
+  CompletableFuture<FunctionReply> runOperation(FencedCall call) {
     return runOperation(call.call(), call.fenceCheck());
   }
 
@@ -98,9 +100,13 @@ final class FencedReplica {
         .toList();
   }
 
-  /** Returns no replies if the server has another fence. */
+  /** Returns no replies if the server has another fence, or runs only single invalidations. */
   private List<FunctionReply> readBatchReplies(FunctionReply reply) {
-    if (!readStatus(reply).equals("DONE")) {
+    String status = reply.readText();
+    if (status.equals("UNINSTALLED")) {
+      return List.of();
+    }
+    if (!checkStatus(status).equals("DONE")) {
       adoptFence(reply);
       return List.of();
     }
@@ -161,9 +167,15 @@ final class FencedReplica {
         .thenApply(reply -> reply.readText().equals("UNFENCED") ? noFence : adoptFence(reply));
   }
 
-  /** Implements {@code CacheStore.restoreFence}, with {@code incarnation} for the new tokens. */
+  /**
+   * Implements {@code CacheStore.restoreFence}, with {@code incarnation} for the new tokens.
+   *
+   * @param copyCheck tells whether the server must refuse the keys that it has yet to copy
+   */
   CompletableFuture<ReplicaState> restoreFence(
-      Supplier<CompletableFuture<ReplicaStart>> fenceReader, long incarnation) {
+      Supplier<CompletableFuture<ReplicaStart>> fenceReader,
+      Supplier<CompletableFuture<Boolean>> copyCheck,
+      long incarnation) {
     // Both calls use one session, so the fence is read after this server process started.
     CompletableFuture<ServerConnection.Session> session = connection.getSession();
     FleetState noFence = FleetState.getDefaultInstance();
@@ -176,14 +188,17 @@ final class FencedReplica {
               }
               return fenceReader
                   .get()
-                  .thenCompose(
-                      start ->
+                  .thenCombine(
+                      copyCheck.get(),
+                      (start, awaitsCopies) ->
                           connection.callFunction(
                               session,
                               createFenceCall(start.fence())
                                   .addIdentifier(incarnation)
-                                  .addIdentifier(start.startNumber()),
+                                  .addIdentifier(start.startNumber())
+                                  .addFlag(awaitsCopies),
                               start.fence()))
+                  .thenCompose(Function.identity())
                   .thenApply(
                       restored -> {
                         readStatus(restored);
@@ -222,11 +237,18 @@ final class FencedReplica {
 
   private ReplicaState readState(FunctionReply reply) {
     return new ReplicaState(
-        adoptFence(reply), reply.readFlag(), reply.readIdentifier(), reply.readIdentifier());
+        adoptFence(reply),
+        reply.readFlag(),
+        reply.readIdentifier(),
+        reply.readIdentifier(),
+        reply.readNumber());
   }
 
   private String readStatus(FunctionReply reply) {
-    String status = reply.readText();
+    return checkStatus(reply.readText());
+  }
+
+  private String checkStatus(String status) {
     if (status.equals("UNFENCED")) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
@@ -239,6 +261,8 @@ final class FencedReplica {
 
   private FleetState adoptFence(FunctionReply reply) {
     FleetState fence = reply.readMessage(FleetState.parser());
+    // A repair writes with this fence's epoch, which the session has not adopted.
+    ClusterVersions.checkStoredFence(fence);
     knownFence = fence;
     return fence;
   }

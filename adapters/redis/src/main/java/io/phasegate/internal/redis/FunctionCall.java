@@ -20,7 +20,7 @@ final class FunctionCall {
   /** Each key continues with the format, a colon and the entry's key. */
   static final String ENTRY_KEY_PREFIX = "phasegate:v1:entry:";
 
-  private static final int SLOT_COUNT = 16_384;
+  static final int SLOT_COUNT = 16_384;
   private static final Set<String> STORING_FUNCTIONS =
       Set.of("fill_entry", "write_entry", "store_copy", "store_missed_entry", "check_memory");
 
@@ -74,8 +74,12 @@ final class FunctionCall {
   }
 
   FunctionCall addAddress(String format, String key) {
-    return addKey(format, key)
-        .addNumber(Math.floorMod((format + ":" + key).hashCode(), SLOT_COUNT));
+    return addKey(format, key).addNumber(computeSlot(format + ":" + key));
+  }
+
+  /** {@code locator} is the format, a colon and the entry's key. */
+  static int computeSlot(String locator) {
+    return Math.floorMod(locator.hashCode(), SLOT_COUNT);
   }
 
   /** Adds the fields as hexadecimal digits. */

@@ -42,7 +42,11 @@ final class PeerEntries {
   /** Runs {@code call} on a peer that has the cluster and the generation of {@code state}. */
   static CompletableFuture<FunctionReply> callPeer(
       FencedReplica peer, ReplicaState state, FunctionCall call) {
-    return peer.runOperation(
+    return peer.runOperation(requireSameCache(peer, state, call));
+  }
+
+  static FencedCall requireSameCache(FencedReplica peer, ReplicaState state, FunctionCall call) {
+    return new FencedCall(
         call,
         fence -> {
           ClusterIdentities.checkStore(fence, state.fence().getCluster().getId());

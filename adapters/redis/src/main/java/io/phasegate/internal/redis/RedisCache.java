@@ -4,36 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
-import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.codec.Base16;
 import io.lettuce.core.resource.ClientResources;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
-import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.internal.config.ClusterIdentities;
-import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
-import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.EntryBatch;
-import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
-import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
@@ -44,13 +36,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
-/** Replica groups of independent Redis or Valkey servers. */
-final class RedisCache implements CacheStore {
+/** A cache on Redis or Valkey. A subclass decides which server holds each shard. */
+abstract class RedisCache implements CacheStore {
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /**
@@ -63,84 +54,39 @@ final class RedisCache implements CacheStore {
 
   private final RedisClient client;
   private final SendBatching batching;
-  private final Environment environment;
-  private final int replicaCount;
-  private final List<FencedReplica> replicas;
-  private final List<EntryCopier> copiers;
-  private final List<EntryRepairer> repairers;
-  private final List<ContractedEntries> contractedEntries;
-  private final List<EntrySweeper> sweepers;
   private final String serversDigest;
-
-  /** That of the cluster's state, or empty. */
-  private volatile String expectedServersDigest = "";
 
   /** The cluster of the last fence that this process has sent, or 0. */
   private volatile long clusterId;
 
-  private RedisCache(
-      RedisClient client,
-      SendBatching batching,
-      Environment environment,
-      List<ServerConnection> connections,
-      int replicaCount) {
-    this.replicaCount = replicaCount;
-    List<String> servers = connections.stream().map(ServerConnection::describeDatabase).toList();
-    this.serversDigest = Base16.digest((replicaCount + " " + servers).getBytes(UTF_8));
+  /** {@code layout} names the servers and their order. */
+  RedisCache(RedisClient client, SendBatching batching, String layout) {
     this.client = client;
     this.batching = batching;
-    this.environment = environment;
-    this.replicas = connections.stream().map(FencedReplica::new).toList();
-    this.sweepers = replicas.stream().map(EntrySweeper::new).toList();
-    this.repairers =
-        IntStream.range(0, replicas.size())
-            .mapToObj(
-                shard ->
-                    new EntryRepairer(environment, replicas.get(shard), listGroupMembers(shard)))
-            .toList();
-    this.contractedEntries =
-        IntStream.range(0, replicas.size())
-            .mapToObj(shard -> new ContractedEntries(replicas.get(shard), listGroupMembers(shard)))
-            .toList();
-    this.copiers =
-        IntStream.range(0, replicas.size())
-            .mapToObj(
-                shard -> new EntryCopier(environment, replicas.get(shard), listGroupMembers(shard)))
-            .toList();
+    this.serversDigest = Base16.digest(layout.getBytes(UTF_8));
   }
 
-  private List<FencedReplica> listGroupMembers(int shard) {
-    int firstShard = shard - shard % replicaCount;
-    return replicas.subList(firstShard, firstShard + replicaCount);
+  /** Runs {@code call} on the server that now holds {@code shard}, or fails if none does. */
+  abstract <T> CompletableFuture<T> callServer(
+      int shard, Function<CacheServer, CompletableFuture<T>> call);
+
+  /** Implements {@link #raiseFence}. */
+  abstract CompletableFuture<?> sendFence(int shard, FleetState state);
+
+  final boolean hasSameServers(FleetState state) {
+    String expectedDigest = state.getCluster().getCacheServersDigest();
+    return expectedDigest.isEmpty() || expectedDigest.equals(serversDigest);
   }
 
-  /**
-   * Connects, and throws FAILED_PRECONDITION if a server that answers is unsafe or listed twice.
-   */
-  static RedisCache open(List<List<RedisURI>> groups, Environment environment) {
-    SendBatching batching = new SendBatching();
-    RedisClient client = createClient(batching);
-    ServerRegistry registry = new ServerRegistry();
-    List<ServerConnection> connections =
-        groups.stream()
-            .flatMap(List::stream)
-            .map(
-                uri ->
-                    new ServerConnection(
-                        client,
-                        RedisURI.builder(uri).withTimeout(TIMEOUT).build(),
-                        environment,
-                        registry))
-            .toList();
-    RedisCache cache =
-        new RedisCache(client, batching, environment, connections, groups.get(0).size());
-    try {
-      checkServers(connections);
-    } catch (PhasegateException e) {
-      cache.close();
-      throw e;
-    }
-    return cache;
+  /** Runs {@code call}, unless the cluster of {@code state} has other servers. */
+  final <T> CompletableFuture<T> checkServers(
+      FleetState state, Supplier<CompletableFuture<T>> call) {
+    return hasSameServers(state)
+        ? call.get()
+        : CompletableFuture.failedFuture(
+            new PhasegateException(
+                ErrorCode.CLUSTER_MISMATCH,
+                "the secret references in cache.options name other servers, or another order, than the coordinator's"));
   }
 
   static RedisClient createClient(SendBatching batching) {
@@ -163,30 +109,6 @@ final class RedisCache implements CacheStore {
     return client;
   }
 
-  private static void checkServers(List<ServerConnection> connections) {
-
-    for (ServerConnection connection : connections) {
-      try {
-        connection.getRunId().join();
-      } catch (CompletionException e) {
-        // An unreachable server is checked when it connects.
-        if (PhasegateException.from(e).getCode() == ErrorCode.FAILED_PRECONDITION) {
-          throw PhasegateException.from(e);
-        }
-      }
-    }
-  }
-
-  @Override
-  public int getShardCount() {
-    return replicas.size();
-  }
-
-  @Override
-  public int getReplicaCount() {
-    return replicaCount;
-  }
-
   @Override
   public List<String> getNodeIds(int shard) {
     return List.of();
@@ -198,64 +120,29 @@ final class RedisCache implements CacheStore {
   }
 
   @Override
-  public void adoptState(FleetState state) {
-    expectedServersDigest = state.getCluster().getCacheServersDigest();
-  }
-
-  @Override
   public void adoptReplicaMap(CacheReplicaMap replicaMap) {
-    // The servers are fixed; a replica map names only built-in nodes.
+    // Its addresses are those of built-in nodes, and its grants arrive with their state.
   }
 
   @Override
   public void scheduleSend(int shard, Runnable task) {
-    batching.scheduleTask(shard / replicaCount, task);
-  }
-
-  @Override
-  public CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch) {
-    String expectedDigest = expectedServersDigest;
-    if (!expectedDigest.isEmpty() && !expectedDigest.equals(serversDigest)) {
-      return CompletableFuture.failedFuture(
-          new PhasegateException(
-              ErrorCode.CLUSTER_MISMATCH,
-              "the secret references in cache.options name other servers, or another order, than the coordinator's"));
-    }
-    return new EntryCommands(
-            replicas.get(batch.getShard()), contractedEntries.get(batch.getShard()), batch)
-        .runCommands();
+    batching.scheduleTask(shard / getReplicaCount(), task);
   }
 
   @Override
   public CompletableFuture<Empty> checkHealth(int shard) {
-    FencedReplica replica = replicas.get(shard);
-    return replica
-        .loadState()
-        .thenCompose(
-            state -> {
-              ClusterIdentities.checkStore(state.fence(), clusterId);
-              if (state.copying()) {
-                throw new PhasegateException(
-                    ErrorCode.UNAVAILABLE, copiers.get(shard).describeProgress());
-              }
-              return replica.runUnfenced(new FunctionCall("check_memory"));
-            })
-        .thenApply(reply -> EMPTY);
+    return callServer(shard, server -> server.checkHealth(clusterId));
   }
 
   @Override
   public CompletableFuture<Empty> checkLink(int shard) {
-    return replicas
-        .get(shard)
-        .runUnfenced(new FunctionCall("check_link"))
-        .thenApply(reply -> EMPTY);
+    return runUnfenced(shard, new FunctionCall("check_link")).thenApply(reply -> EMPTY);
   }
 
   @Override
   public CompletableFuture<Empty> announceSession(int shard, MemberIdentity identity) {
-    return replicas
-        .get(shard)
-        .runUnfenced(
+    return runUnfenced(
+            shard,
             new FunctionCall("announce_session")
                 .addIdentifier(identity.getSessionId())
                 .addMessage(identity))
@@ -264,9 +151,7 @@ final class RedisCache implements CacheStore {
 
   @Override
   public CompletableFuture<List<MemberIdentity>> drainAnnouncedSessions(int shard) {
-    return replicas
-        .get(shard)
-        .runUnfenced(new FunctionCall("drain_sessions"))
+    return runUnfenced(shard, new FunctionCall("drain_sessions"))
         .thenApply(
             reply -> {
               List<MemberIdentity> identities = new ArrayList<>();
@@ -277,50 +162,33 @@ final class RedisCache implements CacheStore {
             });
   }
 
-  @Override
-  public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
-    clusterId = request.getState().getCluster().getId();
-    return replicas
-        .get(request.getShard())
-        .raiseFence(request.getState())
-        .thenApply(fence -> EMPTY);
+  private CompletableFuture<FunctionReply> runUnfenced(int shard, FunctionCall call) {
+    return callServer(shard, server -> server.replica.runUnfenced(call));
   }
 
   @Override
-  public CompletableFuture<RecoveryState> getRecoveryState(int shard) {
-    return replicas
-        .get(shard)
-        .findFence()
-        .thenApply(fence -> RecoveryState.newBuilder().setFence(fence).build());
+  public final CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    clusterId = request.getState().getCluster().getId();
+    return sendFence(request.getShard(), request.getState()).thenApply(unused -> EMPTY);
   }
 
   @Override
   public CompletableFuture<Empty> restoreFence(
       int shard, Supplier<CompletableFuture<ReplicaStart>> fenceReader) {
-    return replicas
-        .get(shard)
-        .restoreFence(fenceReader, environment.nextRandomLong() | 1)
-        .thenApply(
-            state -> {
-              ClusterIdentities.checkStore(state.fence(), clusterId);
-              copiers.get(shard).resumeCopying(state);
-              repairers.get(shard).resumeRepair(state);
-              sweepers.get(shard).resumeSweeps(state.fence());
-              return EMPTY;
-            });
+    return callServer(shard, server -> server.restoreFence(fenceReader, clusterId));
   }
 
   @Override
   public CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) {
-    return EntryScans.countVersions(replicas.get(request.getShard()), request.getFormat());
+    return callServer(
+        request.getShard(),
+        server -> EntryScans.countVersions(server.replica, request.getFormat()));
   }
 
   @Override
   public CompletableFuture<ConfirmProposalResponse> confirmProposal(
       ConfirmProposalRequest request) {
-    return replicas
-        .get(request.getShard())
-        .readFence()
+    return callServer(request.getShard(), server -> server.replica.readFence())
         .thenApply(
             fence -> {
               ClusterIdentities.checkStore(fence, request.getProposedState().getCluster().getId());
@@ -345,73 +213,29 @@ final class RedisCache implements CacheStore {
 
   @Override
   public CompletableFuture<ScanResponse> scanRecords(ScanRequest request) {
-    return EntryScans.scanRecords(replicas.get(request.getShard()), request);
+    return callServer(
+        request.getShard(), server -> EntryScans.scanRecords(server.replica, request));
   }
 
   @Override
   public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
-    return Futures.collectResults(
-            replicas
-                .get(request.getShard())
-                .runOperations(
-                    request.getRecordsList().stream()
-                        .map(converted -> createConversion(request, converted))
-                        .toList()))
-        .thenApply(
-            replies ->
-                ConvertResponse.newBuilder()
-                    .setConvertedCount(
-                        (int) replies.stream().filter(FunctionReply::readFlag).count())
-                    .build());
-  }
-
-  private static FencedCall createConversion(ConvertRequest request, ConvertedRecord converted) {
-    FunctionCall call =
-        FunctionCall.createConversion(
-            request.getFormat(),
-            converted.getLocator(),
-            converted.getExpectedRevision(),
-            converted.getExpectedVersion());
-    return FencedCall.createWrite(
-        call, request.getHeader(), request.getFormat(), converted.getEnvelope());
+    return callServer(request.getShard(), server -> server.convertRecords(request));
   }
 
   @Override
   public CompletableFuture<InspectRecordResponse> inspectRecord(InspectRecordRequest request) {
     InspectRecordResponse.Builder response =
         InspectRecordResponse.newBuilder().setKey(request.getLocator().toStringUtf8());
-    return EntryScans.readRecord(
-            replicas.get(request.getShard()), request.getFormat(), request.getLocator())
+    return callServer(
+            request.getShard(),
+            server ->
+                EntryScans.readRecord(server.replica, request.getFormat(), request.getLocator()))
         .thenApply(scanned -> scanned.map(response::setRecord).orElse(response).build());
   }
 
   @Override
   public CompletableFuture<Empty> repairRecord(RepairRecordRequest request) {
-    String key = request.getLocator().toStringUtf8();
-    FunctionCall call =
-        new FunctionCall("repair_entry")
-            .addKey(request.getFormat(), key)
-            .addIdentifier(request.getExpectedRevision());
-    return (request.hasReplacement()
-            ? replicas
-                .get(request.getShard())
-                .storeEnvelope(
-                    call, request.getHeader(), request.getFormat(), request.getReplacement())
-            : replicas
-                .get(request.getShard())
-                .runOperation(call, fence -> FenceRules.checkEpoch(fence, request.getHeader())))
-        .thenApply(
-            reply -> {
-              if (!reply.readFlag()) {
-                throw new PhasegateException(
-                    ErrorCode.CONFLICT,
-                    "key="
-                        + key
-                        + " does not have expectedRevision="
-                        + request.getExpectedRevision());
-              }
-              return EMPTY;
-            });
+    return callServer(request.getShard(), server -> server.repairRecord(request));
   }
 
   @Override

@@ -8,14 +8,17 @@ import io.lettuce.core.codec.ByteArrayCodec;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The connection to one server. The run ID that is read after connecting identifies the process for
- * every later call. Thread-safe.
+ * The connection to one address. The run ID that is read after connecting identifies the process
+ * for every later call. Thread-safe.
  */
 final class ServerConnection {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
@@ -30,10 +33,16 @@ final class ServerConnection {
   private final RedisClient client;
   private final RedisURI uri;
   private final Environment environment;
-  private final ServerRegistry registry;
+  private final ServerCheck serverCheck;
+
+  /** Identifies the grant in the control hash. Null for a fixed server, whose run ID does that. */
+  private final @Nullable String grantId;
+
   private CompletableFuture<Session> session;
   private long connectStartNanos;
+  private boolean closed;
   private volatile long lastReplyNanos;
+  private volatile long lastStallNanos;
 
   /** One socket, and the server process at its other end. */
   record Session(
@@ -54,12 +63,38 @@ final class ServerConnection {
     }
   }
 
+  /** Throws unless {@code connection} may use the process that it has reached. */
+  @FunctionalInterface
+  interface ServerCheck {
+    void checkServer(ServerConnection connection, ServerInfo info);
+  }
+
+  /** Connects to a fixed server. */
   ServerConnection(
       RedisClient client, RedisURI uri, Environment environment, ServerRegistry registry) {
-    this.registry = registry;
+    this(
+        client,
+        uri,
+        environment,
+        /* grantId= */ null,
+        (connection, info) -> {
+          ServerRequirements.checkFixedServer(connection.getAddress(), info);
+          registry.registerProcess(connection, info.getRunId());
+        });
+  }
+
+  ServerConnection(
+      RedisClient client,
+      RedisURI uri,
+      Environment environment,
+      @Nullable String grantId,
+      ServerCheck serverCheck) {
+    this.grantId = grantId;
+    this.serverCheck = serverCheck;
     this.client = client;
     this.uri = uri;
     this.environment = environment;
+    this.lastStallNanos = environment.getMonotonicNanos();
     this.session = openSession();
   }
 
@@ -90,7 +125,8 @@ final class ServerConnection {
                     .runCached(
                         current.connection().async(),
                         () -> checkProcess(current),
-                        call.toArguments(current.runId(), fence)))
+                        call.toArguments(
+                            Objects.requireNonNullElse(grantId, current.runId()), fence)))
         .handle(
             (elements, error) -> {
               if (error != null) {
@@ -101,15 +137,32 @@ final class ServerConnection {
                   callSession.thenAccept(
                       stalled -> {
                         if (stalled.connection().isOpen()) {
+                          lastStallNanos = environment.getMonotonicNanos();
                           stalled.connection().closeAsync();
                         }
                       });
                 }
-                throw translateError(failure);
+                throw translateError(failure, /* wasStalled= */ startNanos - lastStallNanos < 0);
               }
               lastReplyNanos = environment.getMonotonicNanos();
               return new FunctionReply(elements);
             });
+  }
+
+  /** Fails unless the server accepts writes, and belongs to no other cluster. */
+  CompletableFuture<Void> checkCluster(long clusterId) {
+    FleetState.Builder state = FleetState.newBuilder();
+    state.getClusterBuilder().setId(clusterId);
+    return callFunction(new FunctionCall("find_other_cluster"), state.build())
+        .thenAccept(
+            reply ->
+                ClusterIdentities.checkStore(reply.readMessage(FleetState.parser()), clusterId));
+  }
+
+  CompletableFuture<ServerInfo> readInfo() {
+    return getSession()
+        .thenCompose(current -> current.connection().async().info())
+        .thenApply(ServerInfo::parseInfo);
   }
 
   /** A proxy can keep the socket open while the server restarts from an old snapshot. */
@@ -130,7 +183,11 @@ final class ServerConnection {
             });
   }
 
-  private PhasegateException translateError(PhasegateException error) {
+  /**
+   * @param wasStalled whether the call was pending when its connection was closed for another
+   *     call's timeout. The server is then slow, and not known to be down.
+   */
+  private PhasegateException translateError(PhasegateException error, boolean wasStalled) {
     Throwable cause = error.getCause();
     if (cause == null) {
       return error;
@@ -145,9 +202,17 @@ final class ServerConnection {
     }
     // Lettuce has no exception type for a full command queue.
     boolean isSlow =
-        cause instanceof RedisCommandTimeoutException || message.contains("size exceeded");
+        wasStalled
+            || cause instanceof RedisCommandTimeoutException
+            || message.contains("size exceeded");
     return PhasegateException.createUnknownOutcome(
         isSlow ? ErrorCode.TIMEOUT : ErrorCode.UNAVAILABLE, description);
+  }
+
+  /** Returns the message of the innermost cause, which names what the server or socket reported. */
+  static String describeCause(Throwable error) {
+    Throwable cause = error.getCause();
+    return cause == null ? String.valueOf(error.getMessage()) : describeCause(cause);
   }
 
   synchronized CompletableFuture<Session> getSession() {
@@ -155,11 +220,18 @@ final class ServerConnection {
         session.isCompletedExceptionally()
             || (session.isDone() && !session.join().connection().isOpen());
     if (broken
+        && !closed
         && environment.getMonotonicNanos() - connectStartNanos >= RECONNECT_DELAY.toNanos()) {
       session.thenAccept(previous -> previous.connection().closeAsync());
       session = openSession();
     }
     return session;
+  }
+
+  /** Fails the pending calls, and every later one. */
+  synchronized void close() {
+    closed = true;
+    session.thenAccept(current -> current.connection().closeAsync());
   }
 
   private CompletableFuture<Session> openSession() {
@@ -178,7 +250,8 @@ final class ServerConnection {
                     .exceptionallyCompose(
                         error ->
                             CompletableFuture.failedFuture(
-                                translateError(PhasegateException.from(error))))
+                                translateError(
+                                    PhasegateException.from(error), /* wasStalled= */ false)))
                     .whenComplete(
                         (opened, error) -> {
                           if (error != null) {
@@ -187,11 +260,11 @@ final class ServerConnection {
                         }));
   }
 
-  /** Returns the run ID in the output of INFO, or throws FAILED_PRECONDITION. */
-  private String checkServer(String info) {
-    String runId = ServerRequirements.checkServer(getAddress(), info);
-    registry.registerProcess(this, runId);
-    return runId;
+  /** Returns the run ID in the output of INFO, or throws the refusal. */
+  private String checkServer(String infoText) {
+    ServerInfo info = ServerInfo.parseInfo(infoText);
+    serverCheck.checkServer(this, info);
+    return info.getRunId();
   }
 
   private CompletableFuture<Session> checkPermissions(Session opened) {

@@ -4,7 +4,6 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.protocol.ErrorCode;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Refuses a server that is too old, or whose configuration could restore an invalidated entry. */
 final class ServerRequirements {
@@ -12,18 +11,11 @@ final class ServerRequirements {
 
   private ServerRequirements() {}
 
-  /** Checks the output of INFO and returns the server's run ID, or throws FAILED_PRECONDITION. */
-  static String checkServer(Address address, String infoText) {
-    Map<String, String> info =
-        infoText
-            .lines()
-            .map(line -> line.split(":", 2))
-            .filter(parts -> parts.length == 2)
-            .collect(
-                Collectors.toMap(parts -> parts[0], parts -> parts[1], (first, second) -> first));
-    String version = info.getOrDefault("redis_version", "0");
-    String runId = info.get("run_id");
-    if (runId == null || Integer.parseInt(version.split("\\.", 2)[0]) < MIN_MAJOR_VERSION) {
+  /** Throws FAILED_PRECONDITION unless the server suits some topology. */
+  static void checkServer(Address address, ServerInfo info) {
+    String version = info.fields().getOrDefault("redis_version", "0");
+    if (info.getRunId().isEmpty()
+        || Integer.parseInt(version.split("\\.", 2)[0]) < MIN_MAJOR_VERSION) {
       throw createRefusal(
           address,
           "has version="
@@ -32,33 +24,30 @@ final class ServerRequirements {
               + MIN_MAJOR_VERSION
               + " or Valkey, with no proxy, is required");
     }
-    if ("1".equals(info.get("cluster_enabled"))) {
+    if ("1".equals(info.getField("cluster_enabled"))) {
       throw createRefusal(
           address,
           "has cluster_enabled=1; a failover or slot migration could restore invalidated entries");
     }
-    if (!"master".equals(info.get("role")) || hasReplica(info)) {
+  }
+
+  /** Also refuses a server that takes part in replication. */
+  static void checkFixedServer(Address address, ServerInfo info) {
+    checkServer(address, info);
+    if (!info.isPrimary() || !info.listReplicas().isEmpty()) {
       throw createRefusal(
           address,
           "takes part in replication (role="
-              + info.get("role")
+              + info.getField("role")
               + ", connected_slaves="
-              + info.get("connected_slaves")
-              + "); after a failover, two servers could answer as one cache replica");
+              + info.getField("connected_slaves")
+              + "); after a failover, two servers could answer as one cache replica, so list it under cache.options.primaries");
     }
-    if (wasPromoted(info)) {
+    if (wasPromoted(info.fields())) {
       throw createRefusal(
           address,
           "was promoted from a replica, so its former primary could still answer other clients; stop that primary, and restart this server");
     }
-    return runId;
-  }
-
-  /** A backup by {@code redis-cli --rdb} is listed as a replica without a port. */
-  private static boolean hasReplica(Map<String, String> info) {
-    return info.entrySet().stream()
-        .anyMatch(
-            field -> field.getKey().matches("slave\\d+") && !field.getValue().contains(",port=0,"));
   }
 
   /** A primary that has loaded a snapshot from after a backup has a second offset too. */

@@ -7,6 +7,9 @@
 -- every entry into a miss and invalidates every token. The server evicts without notice, so each write
 -- raises its slot's counter and order.
 --
+-- On a primary with replicas, run_id is the ID of a grant instead: its replication ID, its epoch and the
+-- epoch of the grant whose entries it keeps, separated by colons.
+--
 -- Revisions and start numbers are 16 hexadecimal digits, because a Lua number has only 53 bits. An
 -- order is three such numbers.
 local CONTROL = 'phasegate:v1:control'
@@ -37,8 +40,20 @@ local TOMBSTONE_VERSION = 0
 -- Releases up to 0.2.0 stored only the highest order.
 local HISTORY_HEADER_SIZE = 2 * #NO_ORDER
 local RECORD_SIZE = 28
-local MAX_RECORD_COUNT = 32
+local DIGEST_SIZE = 4
 local PACKED_ORDER_FORMAT = '>I4I4I4I4I4I4'
+
+-- Dropping a record raises the bound, which hides each older write that the server has missed. So only
+-- HistoryTrimmer.java drops records, except on a server that has no peers or evicts. A slot's length is
+-- checked once in RECORD_CHECK_INTERVAL new records, and a slot at MAX_RECORD_COUNT refuses further keys.
+local KEPT_RECORD_COUNT = 32
+local RECORD_CHECK_INTERVAL = 16
+local MAX_RECORD_COUNT = 1024
+
+-- A table-backed entry has a TTL only so that the volatile policies can evict it. It exceeds the longest
+-- TTL of a cache-only entry, which tells the two kinds apart without a read.
+local MAX_TTL_MILLIS = 3650 * 86400000
+local TABLE_BACKED_TTL_MILLIS = string.format('%d', 10 * MAX_TTL_MILLIS)
 
 -- Exceeds the time for which a client retries a write.
 local PINNED_ORDER_TTL_MILLIS = 30000
@@ -67,7 +82,7 @@ end
 -- The control hash of an earlier release can lack the start numbers and cluster_id.
 local function get_control(run_id)
   local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'minimum_epoch', 'start_number',
-    'highest_start_number', 'counter', 'cluster_id', 'ready_run_id')
+    'highest_start_number', 'counter', 'cluster_id', 'ready_run_id', 'record_count')
   if fields[1] == run_id then
     if not fields[3] then
       fields[3] = redis.call('HGET', CONTROL, 'epoch')
@@ -76,7 +91,7 @@ local function get_control(run_id)
     return {
       incarnation = fields[2], epoch = tonumber(fields[3]), start_number = fields[4] or ZERO,
       highest_start_number = fields[5] or ZERO, counter = fields[6] or 0, cluster_id = fields[7] or ZERO,
-      run_id = run_id, copying = fields[4] and not fields[8],
+      run_id = run_id, copying = fields[4] and not fields[8], record_count = tonumber(fields[9] or 0),
     }
   end
 end
@@ -106,7 +121,7 @@ end
 
 local function get_ttl_millis(key)
   local ttl_millis = redis.call('PTTL', key)
-  return ttl_millis == -1 and 0 or math.max(1, ttl_millis)
+  return (ttl_millis == -1 or ttl_millis > MAX_TTL_MILLIS) and 0 or math.max(1, ttl_millis)
 end
 
 local function replace_envelope(key, version, residuals, envelope)
@@ -189,7 +204,7 @@ local function pack_order(order)
 end
 
 local function read_record_order(history, record_index)
-  return string.format('%08x%08x%08x%08x%08x%08x', struct.unpack(PACKED_ORDER_FORMAT, history, record_index + 4))
+  return string.format('%08x%08x%08x%08x%08x%08x', struct.unpack(PACKED_ORDER_FORMAT, history, record_index + DIGEST_SIZE))
 end
 
 -- Returns a bound of the applied writes of the key with this digest, and the index of its record, if any.
@@ -201,19 +216,72 @@ local function find_recorded_order(history, digest)
   return index and read_record_order(history, index) or get_history_bound(history), index
 end
 
+local function count_records(history)
+  return (#history - HISTORY_HEADER_SIZE) / RECORD_SIZE
+end
+
+local function get_first_kept_index(history)
+  return #history + 1 - KEPT_RECORD_COUNT * RECORD_SIZE
+end
+
+local function get_trim_bound(history)
+  return get_higher_order(get_history_bound(history), read_record_order(history, get_first_kept_index(history) - RECORD_SIZE))
+end
+
+-- Returns history with a higher bound, and without the old records that it covers. Each of the
+-- concatenated missed_digests keeps its present order, in a record of its own.
+local function drop_records(history, bound, missed_digests)
+  local parts, is_missed = {history:sub(1, #NO_ORDER), bound}, {}
+  for index = 1, #missed_digests, DIGEST_SIZE do
+    local digest = missed_digests:sub(index, index + DIGEST_SIZE - 1)
+    if not is_missed[digest] then
+      is_missed[digest] = true
+      table.insert(parts, digest .. pack_order((find_recorded_order(history, digest))))
+    end
+  end
+  for index = HISTORY_HEADER_SIZE + 1, #history, RECORD_SIZE do
+    if not is_missed[history:sub(index, index + DIGEST_SIZE - 1)]
+        and (index >= get_first_kept_index(history) or is_higher(read_record_order(history, index), bound)) then
+      table.insert(parts, history:sub(index, index + RECORD_SIZE - 1))
+    end
+  end
+  return table.concat(parts)
+end
+
+local function get_eviction_count()
+  return string.match(redis.call('INFO', 'stats'), 'evicted_keys:(%d+)')
+end
+
+-- A server without peers has no stored eviction_count. One that evicts loses entries anyway.
+local function may_drop_records()
+  return redis.call('HGET', CONTROL, 'eviction_count') ~= get_eviction_count()
+end
+
 local function add_history_record(control, key, slot, order)
   local history, digest = get_history(control, slot), get_record_digest(key)
-  local previous_order, removed_index = find_recorded_order(history, digest)
-  local bound = get_history_bound(history)
-  if not removed_index and #history == HISTORY_HEADER_SIZE + MAX_RECORD_COUNT * RECORD_SIZE then
-    removed_index = HISTORY_HEADER_SIZE + 1
-    bound = get_higher_order(bound, read_record_order(history, removed_index))
+  local previous_order, previous_index = find_recorded_order(history, digest)
+  local removed_index = previous_index or #history + 1
+  history = get_higher_order(order, history:sub(1, #NO_ORDER))
+    .. history:sub(#NO_ORDER + 1, removed_index - 1) .. history:sub(removed_index + RECORD_SIZE)
+    .. digest .. pack_order(get_higher_order(order, previous_order))
+  local record_count = count_records(history)
+  if not previous_index and record_count > KEPT_RECORD_COUNT and record_count % RECORD_CHECK_INTERVAL == 0 then
+    if may_drop_records() then
+      history = drop_records(history, get_trim_bound(history), '')
+    elseif record_count > control.record_count then
+      control.record_count = record_count
+      redis.call('HSET', CONTROL, 'record_count', record_count)
+    end
   end
-  removed_index = removed_index or #history + 1
-  redis.call('HSET', CONTROL, 'order:' .. slot,
-    get_higher_order(order, history:sub(1, #NO_ORDER)) .. bound
-      .. history:sub(HISTORY_HEADER_SIZE + 1, removed_index - 1) .. history:sub(removed_index + RECORD_SIZE)
-      .. digest .. pack_order(get_higher_order(order, previous_order)))
+  redis.call('HSET', CONTROL, 'order:' .. slot, history)
+end
+
+local function is_history_full(control, key, slot)
+  if control.record_count < MAX_RECORD_COUNT then
+    return false
+  end
+  local history = get_history(control, slot)
+  return count_records(history) >= MAX_RECORD_COUNT and not select(2, find_recorded_order(history, get_record_digest(key)))
 end
 
 -- Also returns whether the order was taken from the slot, where the writes of other keys can raise it.
@@ -286,13 +354,13 @@ local function read_entry(control, key, slot, merge_below_version)
   return reply
 end
 
-local function fill_entry(control, key, slot, incarnation, counter, revision, derivations, ...)
+local function fill_entry(control, key, slot, incarnation, counter, revision, derivations, ttl_millis, ...)
   local entry = get_entry(control, key)
   local keeps_entry = entry and entry.version ~= TOMBSTONE_VERSION
     and (entry.table_backed == '0' or is_higher(entry.revision, revision))
   if incarnation == control.incarnation and tonumber(counter) >= get_min_counter(slot)
       and not keeps_entry then
-    store_entry(control, key, revision, 1, NO_ORDER, 0, ...)
+    store_entry(control, key, revision, 1, NO_ORDER, 0, ttl_millis == '0' and TABLE_BACKED_TTL_MILLIS or ttl_millis, ...)
     redis.call('HSET', key, 'derivations', derivations)
   end
   return {}
@@ -358,9 +426,13 @@ local function reserve_order(control, key, slot, order, min_sequence, writer_ver
   return reply
 end
 
+local function count_write()
+  redis.call('HINCRBY', CONTROL, 'write_count', 1)
+end
+
 -- Keeps the key's order at least as high as order after its entry is removed.
 local function record_write(control, key, slot, previous_entry, order)
-  redis.call('HINCRBY', CONTROL, 'write_count', 1)
+  count_write()
   if not previous_entry or previous_entry.order == NO_ORDER
       or is_higher(get_start_order(control), previous_entry.order) then
     mark_written(control, key)
@@ -375,6 +447,8 @@ local function write_entry(control, key, slot, revision, order, writer_version, 
   local stored = entry and entry.table_backed == '0' and entry
   if stored and stored.revision == revision then
     return {1}
+  elseif is_history_full(control, key, slot) then
+    return {}
   end
   local reservation, sequence = get_reservation(control, slot), get_sequence(order)
   local is_current_writer = reservation.writer_version == writer_version
@@ -409,14 +483,40 @@ local function invalidate_entry(_, key, slot)
   return {}
 end
 
--- Returns the next cursor, followed by the key and metadata of each entry of one SCAN page.
+-- Returns the next cursor, followed by the key and kind of each entry of one SCAN page.
 local function list_entries(control, pattern, cursor, count)
   local page = redis.call('SCAN', cursor, 'MATCH', pattern, 'COUNT', count)
   local reply = {page[1]}
   for _, key in ipairs(page[2]) do
     local entry = get_entry(control, key)
     if entry then
-      table.insert(reply, {key, entry.version, entry.residuals, entry.table_backed})
+      table.insert(reply, {key, entry.table_backed})
+    end
+  end
+  return reply
+end
+
+local function has_residual_below(residuals, min_version)
+  for version in residuals:gmatch('%d+') do
+    if tonumber(version) < min_version then
+      return true
+    end
+  end
+end
+
+-- Returns the next cursor, followed by the keys of one SCAN page that need a conversion. The last
+-- arguments are the versions that the caller decodes.
+local function list_old_keys(control, pattern, cursor, count, target_version, min_residual_version, ...)
+  local page = redis.call('SCAN', cursor, 'MATCH', pattern, 'COUNT', count)
+  local reply, is_readable = {page[1]}, {}
+  for _, version in ipairs({...}) do
+    is_readable[version] = true
+  end
+  for _, key in ipairs(page[2]) do
+    local fields = redis.call('HMGET', key, 'incarnation', 'version', 'residuals')
+    if fields[1] == control.incarnation and is_readable[fields[2]]
+        and (fields[2] ~= target_version or has_residual_below(fields[3], tonumber(min_residual_version))) then
+      reply[#reply + 1] = key
     end
   end
   return reply
@@ -440,27 +540,53 @@ local function count_entries(control, pattern, cursor, count)
   return reply
 end
 
+-- A cursor is valid only in the process that issued it, and a grant can keep the control hash of another.
+local function resume_cursor(control, cursor, cursor_run_id)
+  return cursor_run_id == control.run_id and cursor or 0
+end
+
 -- Removes, from one SCAN page, the table-backed entries of a binding that lack its current_prefix. The
 -- control hash keeps the cursor. Returns whether the scan has ended.
 local function sweep_entries(control, pattern, current_prefix, count)
-  local progress = redis.call('HMGET', CONTROL, 'sweep_prefix:' .. pattern, 'sweep_cursor:' .. pattern)
+  local progress = redis.call('HMGET', CONTROL, 'sweep_prefix:' .. pattern, 'sweep_cursor:' .. pattern,
+    'sweep_run_id:' .. pattern)
   if progress[1] == current_prefix and progress[2] == '0' then
     return {1}
   end
-  local page = redis.call('SCAN', progress[1] == current_prefix and progress[2] or 0, 'MATCH', pattern, 'COUNT', count)
+  local cursor = progress[1] == current_prefix and resume_cursor(control, progress[2], progress[3]) or 0
+  local page = redis.call('SCAN', cursor, 'MATCH', pattern, 'COUNT', count)
   for _, key in ipairs(page[2]) do
     local entry = key:sub(1, #current_prefix) ~= current_prefix and get_entry(control, key)
     if entry and entry.table_backed == '1' then
       redis.call('DEL', key)
     end
   end
-  redis.call('HSET', CONTROL, 'sweep_prefix:' .. pattern, current_prefix, 'sweep_cursor:' .. pattern, page[1])
+  redis.call('HSET', CONTROL, 'sweep_prefix:' .. pattern, current_prefix, 'sweep_cursor:' .. pattern, page[1],
+    'sweep_run_id:' .. pattern, control.run_id)
+  return {page[1] == '0' and 1 or 0}
+end
+
+-- Removes, from one SCAN page, the entries of earlier incarnations. The control hash keeps the cursor.
+-- Returns whether the scan has ended.
+local function sweep_incarnations(control, pattern, count)
+  local cursor, cursor_run_id = unpack(redis.call('HMGET', CONTROL, 'incarnation_cursor', 'incarnation_run_id'))
+  if cursor == '0' then
+    return {1}
+  end
+  local page = redis.call('SCAN', resume_cursor(control, cursor, cursor_run_id), 'MATCH', pattern, 'COUNT', count)
+  for _, key in ipairs(page[2]) do
+    local incarnation = redis.call('HGET', key, 'incarnation')
+    if incarnation and incarnation ~= control.incarnation then
+      redis.call('DEL', key)
+    end
+  end
+  redis.call('HSET', CONTROL, 'incarnation_cursor', page[1], 'incarnation_run_id', control.run_id)
   return {page[1] == '0' and 1 or 0}
 end
 
 local function inspect_entry(control, key)
-  local entry = get_entry(control, key)
-  return entry and entry.version ~= TOMBSTONE_VERSION and {entry.revision, get_envelope(key)} or {}
+  local fields = redis.call('HMGET', key, 'incarnation', 'version', 'revision', 'envelope')
+  return fields[1] == control.incarnation and tonumber(fields[2]) ~= TOMBSTONE_VERSION and {fields[3], fields[4]} or {}
 end
 
 -- Runs inspect_entry for the first keys, until their envelopes have at least max_bytes.
@@ -477,8 +603,8 @@ local function inspect_entries(control, max_bytes, ...)
 end
 
 local function convert_entry(control, key, expected_revision, expected_version, ...)
-  local entry = get_entry(control, key)
-  if not entry or entry.revision ~= expected_revision or entry.version ~= tonumber(expected_version) then
+  local fields = redis.call('HMGET', key, 'incarnation', 'revision', 'version')
+  if fields[1] ~= control.incarnation or fields[2] ~= expected_revision or fields[3] ~= expected_version then
     return {0}
   end
   replace_envelope(key, ...)
@@ -528,6 +654,8 @@ local function store_peer_entry(control, key, slot, revision, order, writer_vers
     store_reservation(slot, reservation, get_sequence(order),
       reservation.writer_version or tonumber(writer_version), reservation.priority)
     record_write(control, key, slot, nil, order)
+  else
+    count_write()
   end
 end
 
@@ -568,7 +696,7 @@ end
 
 -- Returns the server's number of evictions, followed by the keys without a value.
 local function find_absent_keys(control, ...)
-  local reply = {string.match(redis.call('INFO', 'stats'), 'evicted_keys:(%d+)')}
+  local reply = {get_eviction_count()}
   for _, key in ipairs({...}) do
     local ttl_millis = redis.call('PTTL', key)
     -- A hash that expires soon can be a pinned order or a tombstone.
@@ -592,10 +720,16 @@ local function pin_absent_key(control, key, slot)
 end
 
 -- After this, the peer refuses every write up to bound, so none of them can still reach a majority.
-local function revoke_and_fetch_entry(control, key, slot, bound)
+local function revoke_writes(control, slot, bound)
   local reservation, sequence = get_reservation(control, slot), get_sequence(bound)
   store_reservation(slot, reservation, sequence, reservation.writer_version or 0, reservation.priority, sequence)
-  return fetch_entry(control, key, slot, bound:sub(17, 32))
+  raise_start_number(control, bound)
+  return {}
+end
+
+local function revoke_and_fetch_entry(control, key, slot, bound)
+  revoke_writes(control, slot, bound)
+  return fetch_entry(control, key, slot, ZERO)
 end
 
 local function store_missed_entry(control, key, slot, incarnation, bound, revision, order, ...)
@@ -610,18 +744,117 @@ local function store_missed_entry(control, key, slot, incarnation, bound, revisi
   return {}
 end
 
+-- The next seven functions shorten the write history. HistoryTrimmer.java has their sequence.
+
+-- From now on, the server drops no record until its next eviction. Returns the length of the longest
+-- history since the last trim.
+local function retain_history(control)
+  redis.call('HSET', CONTROL, 'eviction_count', get_eviction_count())
+  return {control.record_count}
+end
+
+-- Returns each slot of the range that has excess records, with the bound that it will have without them.
+local function list_trim_bounds(control, first_slot, end_slot)
+  local reply = {}
+  for slot = tonumber(first_slot), end_slot - 1 do
+    local history = get_history(control, slot)
+    if count_records(history) > KEPT_RECORD_COUNT then
+      table.insert(reply, {slot, get_trim_bound(history)})
+    end
+  end
+  return reply
+end
+
+-- Returns the next cursor, followed by each key that can be cache-only, with its TTL. PTTL leaves the
+-- key's rank for eviction unchanged.
+local function list_key_ttls(_, pattern, cursor, count)
+  local page = redis.call('SCAN', cursor, 'MATCH', pattern, 'COUNT', count)
+  local reply = {page[1]}
+  for _, key in ipairs(page[2]) do
+    local ttl_millis = redis.call('PTTL', key)
+    if ttl_millis ~= -2 and ttl_millis <= MAX_TTL_MILLIS then
+      table.insert(reply, {key, ttl_millis == -1 and MAX_TTL_MILLIS or ttl_millis})
+    end
+  end
+  return reply
+end
+
+-- The arguments alternate between a key and a TTL. Returns whether the server has evicted, the length of
+-- its longest history, and the keys that it lacks or that expire within their TTL.
+local function find_expiring_keys(control, ...)
+  local arguments, reply = {...}, {may_drop_records() and 1 or 0, control.record_count}
+  for index = 1, #arguments, 2 do
+    local ttl_millis = redis.call('PTTL', arguments[index])
+    if ttl_millis == -2 or ttl_millis > MAX_TTL_MILLIS or ttl_millis >= 0 and ttl_millis < tonumber(arguments[index + 1]) then
+      table.insert(reply, arguments[index])
+    end
+  end
+  return reply
+end
+
+local function get_value_order(control, key)
+  local entry = get_entry(control, key)
+  return has_value(entry) and entry.table_backed == '0' and {entry.order} or {}
+end
+
+-- Returns the key's digest if the history shows that this server has missed the write with order.
+local function find_missed_digest(control, key, slot, order)
+  local digest = get_record_digest(key)
+  return is_higher(order, (find_recorded_order(get_history(control, slot), digest))) and {digest} or {}
+end
+
+-- Does nothing if another trim has passed bound, because it may have found further missed writes.
+local function trim_history(control, incarnation, slot, bound, missed_digests)
+  local history = get_history(control, slot)
+  if incarnation == control.incarnation and not is_higher(get_history_bound(history), bound) then
+    redis.call('HSET', CONTROL, 'order:' .. slot, drop_records(history, bound, missed_digests), 'record_count', 0)
+    control.record_count = 0
+  end
+  return {}
+end
+
 local function describe_fence(control)
   return {'FENCE', redis.call('HGET', CONTROL, 'fence'), control.copying and 1 or 0, control.incarnation,
-    control.start_number}
+    control.start_number, redis.call('HGET', CONTROL, 'write_count') or 0}
+end
+
+local function is_grant_id(run_id)
+  return run_id:find('^%x+:') ~= nil
+end
+
+-- A replica reports the replication ID of its primary, and a promotion always changes the ID.
+local function is_granted_primary(grant_id)
+  local info = redis.call('INFO', 'replication')
+  return info:find('role:master', 1, true) and info:find('master_replid:' .. grant_id:match('^%x+'), 1, true)
+end
+
+-- Returns the run_id and cluster_id of a control hash that is still in use. That of a grant outlives its process.
+local function find_owner(run_id)
+  local fields = redis.call('HMGET', CONTROL, 'run_id', 'cluster_id')
+  if fields[1] and (fields[1] == run_id or is_grant_id(fields[1])) then
+    return fields[1], fields[2] or ZERO
+  end
+end
+
+local function is_owned_by_other_cluster(run_id, cluster_id)
+  local owner, owner_cluster_id = find_owner(run_id)
+  return owner and is_other_cluster({cluster_id = owner_cluster_id}, cluster_id)
 end
 
 -- Makes the control hash invalid, but keeps it for a coordinator that still uses the server.
 local function retire_server(run_id, cluster_id)
-  local control = get_control(run_id)
-  if control and control.cluster_id == cluster_id then
-    redis.call('HSET', CONTROL, 'run_id', RETIRED_PREFIX .. run_id)
+  local owner, owner_cluster_id = find_owner(run_id)
+  if owner and owner_cluster_id == cluster_id then
+    redis.call('HSET', CONTROL, 'run_id', RETIRED_PREFIX .. owner)
   end
   return {}
+end
+
+local function keep_entries(grant_id)
+  local kept_epoch = grant_id:match('^%x+:%d+:(%d+)$')
+  if kept_epoch and kept_epoch == (redis.call('HGET', CONTROL, 'run_id') or ''):match('^%x+:(%d+):') then
+    redis.call('HSET', CONTROL, 'run_id', grant_id)
+  end
 end
 
 local function cancel_retirement(run_id, cluster_id, generation)
@@ -632,9 +865,12 @@ local function cancel_retirement(run_id, cluster_id, generation)
 end
 
 -- Without an incarnation, raises an existing fence. With one, also creates the control hash.
-local function raise_fence(run_id, epoch, cluster_id, fence, generation, incarnation, start_number)
-  if incarnation then
+local function raise_fence(run_id, epoch, cluster_id, fence, generation, incarnation, start_number, awaits_copies)
+  if incarnation and is_owned_by_other_cluster(run_id, cluster_id) then
+    return describe_fence({incarnation = ZERO, start_number = ZERO})
+  elseif incarnation then
     cancel_retirement(run_id, cluster_id, generation)
+    keep_entries(run_id)
   end
   local control = get_control(run_id)
   if control and (is_other_cluster(control, cluster_id) or control.epoch >= tonumber(epoch)) then
@@ -651,6 +887,7 @@ local function raise_fence(run_id, epoch, cluster_id, fence, generation, incarna
     redis.call('HSET', RECENT_KEYS, '', 0)
     redis.call('HSET', CONTROL, 'run_id', run_id, 'incarnation', incarnation,
       'start_number', start_number, 'highest_start_number', start_number)
+    set_awaits_copies({incarnation = incarnation}, incarnation, awaits_copies)
   end
   store_epoch(epoch)
   redis.call('HSET', CONTROL, 'cluster_id', cluster_id, 'generation', generation, 'fence', fence)
@@ -663,13 +900,16 @@ local ANNOUNCED_SESSIONS = 'phasegate:v1:announced'
 local OPERATIONS = {
   read_entry = read_entry, fill_entry = fill_entry, reserve_order = reserve_order,
   write_entry = write_entry, delete_entry = write_entry, invalidate_entry = invalidate_entry,
-  list_entries = list_entries, inspect_entry = inspect_entry, convert_entry = convert_entry,
+  list_old_keys = list_old_keys, inspect_entry = inspect_entry, convert_entry = convert_entry,
   repair_entry = repair_entry, list_copy_keys = list_copy_keys, fetch_entry = fetch_entry,
   needs_copy = needs_copy, store_copy = store_copy, finish_copy = finish_copy,
   count_entries = count_entries, repeat_write = write_entry, sweep_entries = sweep_entries,
   list_keys = list_keys, find_absent_keys = find_absent_keys, pin_absent_key = pin_absent_key,
   revoke_and_fetch_entry = revoke_and_fetch_entry, store_missed_entry = store_missed_entry,
   inspect_entries = inspect_entries, set_awaits_copies = set_awaits_copies,
+  retain_history = retain_history, list_trim_bounds = list_trim_bounds, revoke_writes = revoke_writes,
+  list_key_ttls = list_key_ttls, find_expiring_keys = find_expiring_keys, get_value_order = get_value_order,
+  find_missed_digest = find_missed_digest, trim_history = trim_history, sweep_incarnations = sweep_incarnations,
 }
 
 -- The arguments are the name, argument count and arguments of each operation.
@@ -687,7 +927,12 @@ end
 -- operation runs only if this is still the fence. Otherwise the client gets the current one to check
 -- again.
 local function run_operation(name, run_id, epoch, cluster_id, ...)
-  if name == 'raise_fence' then
+  local is_grant = is_grant_id(run_id)
+  if is_grant and not is_granted_primary(run_id) then
+    return redis.error_reply('DEPOSED the server is not the primary with the granted replication ID')
+  elseif name == 'find_other_cluster' then
+    return {is_owned_by_other_cluster(run_id, cluster_id) and redis.call('HGET', CONTROL, 'fence') or ''}
+  elseif name == 'raise_fence' then
     return raise_fence(run_id, epoch, cluster_id, ...)
   elseif name == 'retire_server' then
     return retire_server(run_id, cluster_id)
@@ -704,8 +949,11 @@ local function run_operation(name, run_id, epoch, cluster_id, ...)
     return identities
   end
   local control = get_control(run_id)
-  if not control then
-    return {'UNFENCED'}
+  if not control and is_grant and name == 'invalidate_entry' then
+    -- The grant may yet keep this entry and its tokens.
+    return {'DONE', invalidate_entry(nil, ...)}
+  elseif not control then
+    return {is_grant and name == 'run_batch' and 'UNINSTALLED' or 'UNFENCED'}
   elseif control.epoch ~= tonumber(epoch) or is_other_cluster(control, cluster_id) then
     return describe_fence(control)
   end

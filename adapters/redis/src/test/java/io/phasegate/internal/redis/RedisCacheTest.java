@@ -4,6 +4,7 @@ import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -21,6 +22,7 @@ import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.internal.spi.BoundKeys;
 import io.phasegate.internal.spi.EntryBatches;
 import io.phasegate.internal.spi.WriteOrders;
+import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
@@ -52,11 +54,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RedisCacheTest extends CacheConformance {
-  /** MAX_RECORD_COUNT of replica.lua. */
+  /** KEPT_RECORD_COUNT of replica.lua. */
   private static final int HISTORY_RECORD_COUNT = 32;
+
+  private static final int MAX_HISTORY_RECORD_COUNT = 1_024;
 
   @TempDir Path directory;
   private final SystemEnvironment environment = new SystemEnvironment();
@@ -197,6 +202,26 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void convertsEntryOnceForItsGroup() {
+    raiseFence(2, 1, 1, 2);
+    EntryCommand.Builder write =
+        createCommand(EntryCommand.Kind.SET)
+            .setRevision(7)
+            .setEnvelope(createEnvelope(1, "1"))
+            .setOrder(WriteOrders.createOrder(0, startNumber, 1));
+    IntStream.range(0, 3)
+        .forEach(shard -> assertThat(sendToShard(shard, write).getApplied()).isTrue());
+    raiseFence(3, 2, 1, 2);
+    List<ConvertRequest> conversions = prepareConversions(3, 2);
+    assertThat(conversions).hasSize(3);
+    assertThat(countRecords()).containsExactly(Map.entry(1, 3L));
+
+    assertThat(sendConversions(conversions.subList(0, 1))).isEqualTo(1);
+
+    assertThat(countRecords()).containsExactly(Map.entry(2, 3L));
+  }
+
+  @Test
   void missesAfterControlHashIsEvicted() throws Exception {
     raiseFence(1, 1, 1);
     awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
@@ -239,7 +264,7 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
-  void reportsDeleteUntilItLeavesHistoryOfItsSlot() {
+  void reportsDeleteUntilItLeavesHistoryOfItsSlot() throws Exception {
     raiseFence(2, 1, 1);
     awaitResult(
         sendCommand(
@@ -291,22 +316,7 @@ class RedisCacheTest extends CacheConformance {
     FleetState.Builder state = createState(3, 1, 1).toBuilder().putPrefixKeyEpochs("[a]", 3);
     state.addCacheBindingsBuilder().setCacheFormat(FORMAT).setKeyPrefix("[a]");
     String currentKey = BoundKeys.createCacheKey(state.build(), "[a]", "row");
-    FillToken token =
-        awaitResult(
-                store.runBatch(
-                    EntryBatch.newBuilder()
-                        .addCommands(createCommand(EntryCommand.Kind.READ))
-                        .build()))
-            .getToken();
-    for (String key : List.of("[a]row", currentKey, "another")) {
-      awaitResult(
-          sendCommand(
-              createCommand(EntryCommand.Kind.FILL)
-                  .setKey(ByteString.copyFromUtf8(key))
-                  .setRevision(1)
-                  .setEnvelope(createEnvelope(1, "1"))
-                  .addTokens(token)));
-    }
+    fillEntries(List.of("[a]row", currentKey, "another"));
     awaitResult(writeRecord(2, "[a]set", createEnvelope(1, "1")));
     assertThat(countVersions(0).getRecomputableCountsMap()).containsEntry(1, 3L);
 
@@ -403,6 +413,19 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void reportsTimeoutForEveryCallOnStalledConnection() throws Exception {
+    raiseFence(2, 1, 1);
+    assertThat(server.sendCommand("CLIENT PAUSE 60000 WRITE")).isEqualTo("+OK");
+    var firstRead = sendRead(2, 1);
+    Thread.sleep(300);
+    var secondRead = sendRead(2, 1);
+
+    assertFailure(firstRead, ErrorCode.TIMEOUT);
+    assertFailure(secondRead, ErrorCode.TIMEOUT);
+    assertThat(server.sendCommand("CLIENT UNPAUSE")).isEqualTo("+OK");
+  }
+
+  @Test
   void worksWithDocumentedAclAndNamesMissingPermission() throws Exception {
     String aclCommand =
         Files.readAllLines(Path.of("../../docs/redis.md")).stream()
@@ -485,10 +508,13 @@ class RedisCacheTest extends CacheConformance {
     assertThatThrownBy(
             () ->
                 ServerRequirements.checkServer(
-                    address, "redis_version:7.2.0\nrun_id:a\ncluster_enabled:1"))
+                    address,
+                    ServerInfo.parseInfo("redis_version:7.2.0\nrun_id:a\ncluster_enabled:1")))
         .hasMessageContaining("cluster_enabled=1");
     assertThatThrownBy(
-            () -> ServerRequirements.checkServer(address, "redis_version:6.2.0\nrun_id:a"))
+            () ->
+                ServerRequirements.checkServer(
+                    address, ServerInfo.parseInfo("redis_version:6.2.0\nrun_id:a")))
         .hasMessageContaining("version=6.2.0");
   }
 
@@ -531,7 +557,11 @@ class RedisCacheTest extends CacheConformance {
         total_net_repl_input_bytes:0
         """;
 
-    assertThat(ServerRequirements.checkServer(new Address("localhost", 1), info)).isEqualTo("a");
+    assertThatCode(
+            () ->
+                ServerRequirements.checkFixedServer(
+                    new Address("localhost", 1), ServerInfo.parseInfo(info)))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -730,11 +760,8 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "once its slot's history is full, a missed write looks like a missed delete",
-      withExceptions = AssertionError.class)
   void copiesEntryThatOnePeerMissedBeforeManyOtherWrites() throws Exception {
-    missWriteOnPeer(/* laterKeyCount= */ HISTORY_RECORD_COUNT + 1);
+    missWriteOnPeer(/* laterKeyCount= */ 10 * HISTORY_RECORD_COUNT);
 
     assertThat(readRevisionAfterRestart()).isEqualTo(2);
   }
@@ -748,11 +775,8 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "once its slot's history is full, only the third server can prove the entry current",
-      withExceptions = AssertionError.class)
   void provesMissedWriteAfterManyOtherWrites() throws Exception {
-    missWriteOnPeer(/* laterKeyCount= */ HISTORY_RECORD_COUNT + 1);
+    missWriteOnPeer(/* laterKeyCount= */ 10 * HISTORY_RECORD_COUNT);
 
     assertThat(sendToShard(1, createCommand(EntryCommand.Kind.READ)).getOrder().getSequence())
         .isLessThan(2);
@@ -765,9 +789,157 @@ class RedisCacheTest extends CacheConformance {
     IntStream.range(0, 2).forEach(shard -> sendToShard(shard, createWrite(2)));
     peer.sendCommand("DEL phasegate:v1:entry:cart:key");
     writeOtherKeysOfSlotToPeer(2 * HISTORY_RECORD_COUNT);
+    waitForTrimOfPeer();
 
     assertThat(sendToShard(1, createWrite(1)).getApplied()).isFalse();
     assertThat(readRevisionAfterRestart()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"never written", "absent", "expires"})
+  void provesMissedWriteAfterTrimWhileOneServerIsDown(String earlierEntry) throws Exception {
+    FleetState state = createState(2, 1, 1);
+    raiseAllFences(state);
+    waitUntilHealthContains(2, state, "healthy");
+    if (!earlierEntry.equals("never written")) {
+      sendToShard(1, createWrite(1).setTtlMillis(3_600_000));
+    }
+    if (earlierEntry.equals("absent")) {
+      peer.sendCommand("DEL phasegate:v1:entry:cart:key");
+    }
+    IntStream.of(0, 2).forEach(shard -> sendToShard(shard, createWrite(2)));
+    server.kill();
+    // Without the filter, a key that was never written has the bound of its slot.
+    peer.sendCommand("DEL phasegate:v1:written");
+
+    for (int round = 0; round < 2; round++) {
+      writeOtherKeysOfSlotToPeer(3 * HISTORY_RECORD_COUNT, /* firstSequence= */ 3 + 1000L * round);
+      waitForTrimOfPeer();
+    }
+
+    peer.sendCommand("DEL phasegate:v1:entry:cart:key");
+    assertThat(sendToShard(1, createCommand(EntryCommand.Kind.READ)).getOrder().getSequence())
+        .isLessThan(2);
+    server.restart();
+    assertThat(readRevisionAfterRestart()).isEqualTo(2);
+  }
+
+  @Test
+  void revokesDelayedWriteThatTrimmedBoundWouldHide() throws Exception {
+    raiseAllFences(createState(2, 1, 1));
+    writeOtherKeysOfSlotToPeer(2 * HISTORY_RECORD_COUNT);
+
+    waitForTrimOfPeer();
+
+    assertThat(
+            IntStream.of(0, 2).allMatch(shard -> sendToShard(shard, createWrite(1)).getApplied()))
+        .isFalse();
+  }
+
+  @Test
+  void refusesNewKeyOfFullHistoryUntilItIsTrimmed() throws Exception {
+    raiseAllFences(createState(2, 1, 1));
+    writeOtherKeysOfSlotToPeer(MAX_HISTORY_RECORD_COUNT);
+
+    assertThatThrownBy(() -> sendToShard(1, createWrite(2_000)))
+        .hasMessageContainingAll("OVERLOADED", "history is full");
+    writeOtherKeysOfSlotToPeer(/* keyCount= */ 1, /* firstSequence= */ 2_001);
+    waitForTrimOfPeer();
+
+    assertThat(sendToShard(1, createWrite(2_002)).getApplied()).isTrue();
+  }
+
+  @Test
+  void dropsRecordsByItselfWithoutPeers() throws Exception {
+    server.sendCommand("FLUSHALL");
+    store = openCache(server.getUri());
+    restoreFence(0, createState(2, 1, 1));
+
+    listOtherKeysOfSlot(4 * HISTORY_RECORD_COUNT)
+        .forEach(key -> awaitResult(writeRecord(2, key, createEnvelope(1, "1"))));
+
+    assertThat(countHistoryRecords(server)).isEqualTo(HISTORY_RECORD_COUNT);
+  }
+
+  @Test
+  void reportsNoMissBeforeItHasFoundFirstEntryToCopy() throws Exception {
+    FleetState state = createState(2, 1, 1);
+    raiseAllFences(state);
+    IntStream.range(0, 3).forEach(shard -> waitUntilHealthContains(shard, state, "healthy"));
+    IntStream.range(0, 2).forEach(shard -> sendToShard(shard, createWrite(1)));
+    server.sendCommand("FLUSHALL");
+    assertThat(peer.sendCommand("CLIENT PAUSE 60000 WRITE")).isEqualTo("+OK");
+
+    restoreFence(0, state);
+
+    assertFailure(sendRead(2, 1), ErrorCode.UNAVAILABLE);
+    peer.sendCommand("CLIENT UNPAUSE");
+    waitUntilHealthContains(state, "healthy");
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isOne();
+  }
+
+  @Test
+  void startsWithoutOneServerThatTakesPartInReplication() throws Exception {
+    String replicaUri =
+        startServer("--replicaof", "127.0.0.1", server.getUri().replaceAll(".*:", "")).getUri();
+    String uri = peer.getUri();
+
+    store = openCache(replicaUri, uri, startServer().getUri());
+
+    assertFailure(store.checkLink(0), ErrorCode.FAILED_PRECONDITION);
+    awaitResult(store.checkLink(1));
+    assertThatThrownBy(() -> openCache(replicaUri, replicaUri + "/1", uri))
+        .hasMessageContaining("replication");
+    assertThatThrownBy(() -> openCache(uri, uri + "/1", startServer().getUri()))
+        .hasMessageContaining("listed twice");
+  }
+
+  @Test
+  void letsVolatilePolicyEvictTableBackedEntry() throws Exception {
+    raiseFence(2, 1, 1);
+    fillEntries(List.of("row"));
+    assertThat(server.sendCommand("EXISTS phasegate:v1:entry:cart:row")).isEqualTo(":1");
+
+    server.sendCommand("CONFIG SET maxmemory-policy volatile-lru maxmemory 1");
+
+    assertThat(server.sendCommand("EXISTS phasegate:v1:entry:cart:row")).isEqualTo(":0");
+    assertThat(server.sendCommand("EXISTS phasegate:v1:control")).isEqualTo(":1");
+  }
+
+  private void fillEntries(List<String> keys) {
+    FillToken token =
+        awaitResult(
+                store.runBatch(
+                    EntryBatch.newBuilder()
+                        .addCommands(createCommand(EntryCommand.Kind.READ))
+                        .build()))
+            .getToken();
+    for (String key : keys) {
+      awaitResult(
+          sendCommand(
+              createCommand(EntryCommand.Kind.FILL)
+                  .setKey(ByteString.copyFromUtf8(key))
+                  .setRevision(1)
+                  .setEnvelope(createEnvelope(1, "1"))
+                  .addTokens(token)));
+    }
+  }
+
+  /** Runs the coordinator's periodic calls until the peer has trimmed the slot of "key". */
+  private void waitForTrimOfPeer() throws Exception {
+    FleetState state = createState(2, 1, 1);
+    for (int attemptCount = 0;
+        attemptCount < 600 && countHistoryRecords(peer) > HISTORY_RECORD_COUNT + 1;
+        attemptCount++) {
+      IntStream.range(1, 3).forEach(shard -> restoreFence(shard, state));
+      advanceTime(Duration.ofMillis(100));
+    }
+    assertThat(countHistoryRecords(peer)).isLessThanOrEqualTo(HISTORY_RECORD_COUNT + 1);
+  }
+
+  private static int countHistoryRecords(RedisServer target) throws Exception {
+    String size = target.sendCommand("HSTRLEN phasegate:v1:control order:" + getSlot("key"));
+    return (Integer.parseInt(size.substring(1)) - 96) / 28;
   }
 
   @Test
@@ -794,17 +966,23 @@ class RedisCacheTest extends CacheConformance {
   }
 
   private void writeOtherKeysOfSlotToPeer(int keyCount) {
+    writeOtherKeysOfSlotToPeer(keyCount, /* firstSequence= */ 3);
+  }
+
+  private void writeOtherKeysOfSlotToPeer(int keyCount, long firstSequence) {
     List<String> keys = listOtherKeysOfSlot(keyCount);
     for (int index = 0; index < keyCount; index++) {
       EntryCommand.Builder write =
-          createWrite(3L + index).setKey(ByteString.copyFromUtf8(keys.get(index)));
+          createWrite(firstSequence + index).setKey(ByteString.copyFromUtf8(keys.get(index)));
       assertThat(sendToShard(1, write).getApplied()).isTrue();
     }
   }
 
   /** Raises the bound that "key" shares with the other keys of its slot. */
-  private void overflowHistoryOfSlot(long epoch) {
-    listOtherKeysOfSlot(HISTORY_RECORD_COUNT + 1)
+  private void overflowHistoryOfSlot(long epoch) throws Exception {
+    // The server then acts as if it had evicted a key.
+    server.sendCommand("HSET phasegate:v1:control eviction_count -1");
+    listOtherKeysOfSlot(2 * HISTORY_RECORD_COUNT)
         .forEach(key -> awaitResult(writeRecord(epoch, key, createEnvelope(1, "1"))));
   }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Converts stored records in memory, with read-only requests and without joining the fleet.
  *
  * @param sampleSize divided among the shards in proportion to their record counts
- * @param assumedRecordsPerSecond the backfill's rate, or null to assume that of this run
+ * @param assumedRecordsPerSecond the backfill's rate, or null to predict it for {@code threadCount}
+ *     busy processors
  */
 public record DryRun(
     Format<?> format,
@@ -37,6 +39,9 @@ public record DryRun(
     @Nullable Integer assumedRecordsPerSecond,
     Duration timeout) {
   private static final double NANOS_PER_SECOND = 1e9;
+
+  /** The steps, a cold worker and the rise of the budget. */
+  private static final long STARTUP_SECONDS = 5;
 
   /** Blocks until the records are checked, or throws TIMEOUT. */
   public PlanReport createReport(Stores stores, FleetState state) {
@@ -74,10 +79,37 @@ public record DryRun(
     long startNanos = System.nanoTime();
     runScans(scans);
     double elapsedSeconds = (System.nanoTime() - startNanos) / NANOS_PER_SECOND;
-    long recordsPerSecond =
-        assumedRecordsPerSecond == null
-            ? Math.max(1, Math.round(checkedCount.sum() / elapsedSeconds))
-            : assumedRecordsPerSecond;
+    long stagedCount =
+        sumCounts(
+            recordCounts,
+            (reader, count) ->
+                count >= reader.store().getMinStagedRecordCount().orElse(Long.MAX_VALUE));
+    boolean isBuiltIn =
+        sumCounts(
+                recordCounts,
+                (reader, count) -> reader.store().getNodeIds(reader.shard()).isEmpty())
+            == 0;
+    long recordsPerSecond;
+    long startupSeconds = 0;
+    if (assumedRecordsPerSecond != null) {
+      recordsPerSecond = assumedRecordsPerSecond;
+    } else if (isBuiltIn && conversion.costSample.isFull()) {
+      recordsPerSecond =
+          Math.max(
+              1,
+              Math.round(
+                  threadCount * NANOS_PER_SECOND / conversion.costSample.measureRecordNanos()));
+      startupSeconds = STARTUP_SECONDS;
+    } else {
+      recordsPerSecond = Math.max(1, Math.round(checkedCount.sum() / elapsedSeconds));
+    }
+    double convertedCount = (double) Math.max(1, checkedCount.sum() - failures.getFailureCount());
+    long stagedBytes =
+        Math.round(
+            stagedCount
+                / convertedCount
+                * (double) conversion.contractedBytes.sum()
+                * conversion.costSample.measureCompressionRatio());
     return new PlanReport(
         format.getName(),
         targetVersion,
@@ -91,7 +123,17 @@ public record DryRun(
         conversion.convertedBytes.sum(),
         conversion.contractedBytes.sum(),
         recordsPerSecond,
-        (totalCount + recordsPerSecond - 1) / recordsPerSecond);
+        startupSeconds + (totalCount + recordsPerSecond - 1) / recordsPerSecond,
+        stagedCount / recordsPerSecond,
+        stagedBytes);
+  }
+
+  private static long sumCounts(
+      Map<ShardReader, Long> recordCounts, BiPredicate<ShardReader, Long> selector) {
+    return recordCounts.entrySet().stream()
+        .filter(entry -> selector.test(entry.getKey(), entry.getValue()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   private void checkVersions(FleetState state) {

@@ -21,13 +21,17 @@ public record MessageRemoval(
   /** Returns the number of discarded messages. */
   public long discardMessages() {
     LongAdder discardedCount = new LongAdder();
-    for (int shard = 0; shard < queue.getShardCount(); shard++) {
-      boolean complete = false;
-      while (!complete) {
-        complete = discardInShard(shard, discardedCount);
-      }
-    }
-    return discardedCount.sum();
+    return GenerationScans.runInOneGeneration(
+        stateReader,
+        unusedState -> {
+          for (int shard = 0; shard < queue.getShardCount(); shard++) {
+            boolean complete = false;
+            while (!complete) {
+              complete = discardInShard(shard, discardedCount);
+            }
+          }
+          return discardedCount.sum();
+        });
   }
 
   /** Returns false if the epoch or a message has changed meanwhile. */

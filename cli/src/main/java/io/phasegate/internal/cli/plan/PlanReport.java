@@ -11,6 +11,8 @@ import java.util.List;
  * @param contractBlockers the database objects that depend on a column that the contract drops
  * @param convertedBytes includes the residuals that keep lossy fields until the contract
  * @param recordsPerSecond the rate that {@code expectedSeconds} assumes
+ * @param stagingSeconds the part of {@code expectedSeconds} that can overlap the rollout
+ * @param stagedBytes the disk space of one replica of the staged copy, over all shards
  */
 public record PlanReport(
     String format,
@@ -25,7 +27,9 @@ public record PlanReport(
     long convertedBytes,
     long contractedBytes,
     long recordsPerSecond,
-    long expectedSeconds) {
+    long expectedSeconds,
+    long stagingSeconds,
+    long stagedBytes) {
 
   /** A record that the backfill, or a rollback after it, would quarantine. */
   public record FailedRecord(StoreKind store, int shard, String key, String reason) {}

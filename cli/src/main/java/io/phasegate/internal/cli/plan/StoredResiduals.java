@@ -28,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Blocking access to the residuals of one format in all stores. It needs no codec. */
@@ -46,8 +47,11 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
    * count separately.
    */
   public Map<Integer, Map<String, FieldCounts>> countFields() {
+    return GenerationScans.runInOneGeneration(stateReader, this::countFields);
+  }
+
+  private Map<Integer, Map<String, FieldCounts>> countFields(FleetState state) {
     Map<Integer, Map<String, FieldCounts>> counts = new TreeMap<>();
-    FleetState state = stateReader.get();
     for (ShardReader reader : listReaders(state)) {
       reader.readRecords(
           state.getEpoch(),
@@ -79,25 +83,30 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
       DiscardGuard guard,
       BiConsumer<FleetState, List<CacheKey>> invalidator) {
     AtomicLong replacedCount = new AtomicLong();
-    AtomicBoolean found = new AtomicBoolean(true);
-    while (found.getAndSet(false)) {
-      FleetState state = stateReader.get();
-      checkPurgeable(state.getFormatsOrThrow(format), version);
-      for (ShardReader reader : listReaders(state)) {
-        reader.readDiscardedRecords(
-            state.getEpoch(),
-            record ->
-                !removeFields(record.getEnvelope(), version, fields)
-                    .getResidualsList()
-                    .equals(record.getEnvelope().getResidualsList()),
-            guard,
-            record -> {
-              Envelope purged = removeFields(record.getEnvelope(), version, fields);
-              found.set(true);
-              replacedCount.addAndGet(
-                  replaceRecord(reader, state, record, purged, invalidator) ? 1 : 0);
-            });
-      }
+    Function<FleetState, Boolean> scan =
+        state -> {
+          AtomicBoolean found = new AtomicBoolean();
+          checkPurgeable(state.getFormatsOrThrow(format), version);
+          for (ShardReader reader : listReaders(state)) {
+            reader.readDiscardedRecords(
+                state.getEpoch(),
+                record ->
+                    !removeFields(record.getEnvelope(), version, fields)
+                        .getResidualsList()
+                        .equals(record.getEnvelope().getResidualsList()),
+                guard,
+                record -> {
+                  Envelope purged = removeFields(record.getEnvelope(), version, fields);
+                  found.set(true);
+                  replacedCount.addAndGet(
+                      replaceRecord(reader, state, record, purged, invalidator) ? 1 : 0);
+                });
+          }
+          return found.get();
+        };
+    boolean hasFoundRecord = true;
+    while (hasFoundRecord) {
+      hasFoundRecord = GenerationScans.runInOneGeneration(stateReader, scan);
     }
     return replacedCount.get();
   }

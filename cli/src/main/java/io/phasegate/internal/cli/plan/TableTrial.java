@@ -3,8 +3,8 @@ package io.phasegate.internal.cli.plan;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Stores;
-import io.phasegate.internal.postgres.ColumnChangeReport;
-import io.phasegate.internal.postgres.PostgresTable;
+import io.phasegate.internal.postgres.column.ColumnChangeReport;
+import io.phasegate.internal.postgres.table.PostgresTable;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
@@ -49,7 +49,11 @@ public final class TableTrial {
 
   void addRecord(ScannedRecord stored, Envelope converted) {
     ConvertedRecord record =
-        ConvertedRecord.newBuilder().setLocator(stored.getLocator()).setEnvelope(converted).build();
+        ConvertedRecord.newBuilder()
+            .setLocator(stored.getLocator())
+            .setExpectedRevision(stored.getRevision())
+            .setEnvelope(converted)
+            .build();
     batch.put(stored, record);
     batchBytes += record.getSerializedSize();
     if (batchBytes >= MAX_BATCH_BYTES) {

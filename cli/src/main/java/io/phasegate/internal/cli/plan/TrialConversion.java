@@ -25,6 +25,8 @@ final class TrialConversion {
   final LongAdder convertedBytes = new LongAdder();
   final LongAdder contractedBytes = new LongAdder();
 
+  final CostSample costSample;
+
   private final Format<?> format;
   private final FormatState switchedState;
   private final FormatState contractedState;
@@ -41,6 +43,7 @@ final class TrialConversion {
             .build();
     contractedState =
         switchedState.toBuilder().clearLiveVersions().addLiveVersions(targetVersion).build();
+    costSample = new CostSample(stored -> format.convertForStaging(stored, contractedState));
   }
 
   /** Returns why {@code stored} fails to convert, or adds it to the totals and returns empty. */
@@ -56,7 +59,9 @@ final class TrialConversion {
       currentBytes.add(stored.getSerializedSize());
       convertedBytes.add(converted.getSerializedSize());
       contractedBytes.add(format.convert(converted, contractedState).getSerializedSize());
-
+      if (stored.getVersion() < switchedState.getWriteVersion()) {
+        costSample.addRecord(stored);
+      }
     } catch (IOException | PhasegateException | LinkageError | AssertionError e) {
       return Optional.of(PhasegateException.from(e).getFailure().getMessage());
     }

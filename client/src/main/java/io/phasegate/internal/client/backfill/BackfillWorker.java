@@ -112,7 +112,14 @@ public final class BackfillWorker implements AutoCloseable {
     WorkerPool executor = environment.createWorkerPool("backfill-control", 1);
     WorkerContext context =
         new WorkerContext(
-            runner, coordinator, executor, new ConverterPool(environment, executor, threadCount));
+            identity.getService()
+                + "/"
+                + (identity.getInstance().isEmpty() ? identity.getHost() : identity.getInstance()),
+            runner,
+            coordinator,
+            executor,
+            new ConverterPool(environment, executor, threadCount),
+            new BatchSizer.Allowance(threadCount));
     BackfillWorker worker =
         new BackfillWorker(context, stores, formats, jobs, identity, threadCount);
     executor.execute(worker::acquireTask);
@@ -176,7 +183,7 @@ public final class BackfillWorker implements AutoCloseable {
           new JobPageSize());
     }
     Format<?> format = getFormat(lease.getFormat());
-    ShardAccess shard = new ShardAccess(context.runner(), store, format, lease);
+    ShardAccess shard = new ShardAccess(context.runner(), store, format, lease, build);
     if (lease.hasStagingTarget()) {
       return new StagingWork(shard, format, lease, build);
     }

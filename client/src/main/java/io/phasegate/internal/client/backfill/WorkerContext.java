@@ -14,10 +14,12 @@ import java.util.concurrent.CompletableFuture;
  * @param executor the single thread that owns the state of the worker and of its leases
  */
 record WorkerContext(
+    String name,
     OperationRunner runner,
     LeaderClient coordinator,
     WorkerPool executor,
-    ConverterPool converters) {
+    ConverterPool converters,
+    BatchSizer.Allowance batchAllowance) {
   private static final Duration PROBE_DELAY = Duration.ofSeconds(1);
   private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(5);
 

@@ -2,15 +2,14 @@ package io.phasegate.internal.client.cache;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.spi.RemovalRules.Verdict;
-import io.phasegate.protocol.EntryBatchResponse;
-import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class BatchRound {
   /** The responses so far, by replica index. Never changed after its construction. */
   static final class Progress {
-    final @Nullable EntryBatchResponse[] responses;
+    final @Nullable BatchResponse[] responses;
     final int responseCount;
 
-    private Progress(@Nullable EntryBatchResponse[] responses, int responseCount) {
+    private Progress(@Nullable BatchResponse[] responses, int responseCount) {
       this.responses = responses;
       this.responseCount = responseCount;
     }
@@ -35,6 +34,12 @@ final class BatchRound {
    * Above this round trip, the replies of healthy replicas differ by more than the timer's wait.
    */
   private static final long SLOW_ROUND_TRIP_NANOS = 50_000_000;
+
+  /** A larger batch shows that the I/O thread has no time to spare. */
+  private static final int MAX_UNCONGESTED_CALL_COUNT = 32;
+
+  private static final long MIN_SEQUENCER_TIMEOUT_NANOS = 10_000_000;
+  private static final int SEQUENCER_TIMEOUT_ROUND_TRIPS = 4;
 
   private static final Failure UNPROVEN_ENTRY =
       Failure.newBuilder()
@@ -47,6 +52,12 @@ final class BatchRound {
 
   /** Completes when every replica has responded or failed. */
   final CompletableFuture<Progress> completion = new CompletableFuture<>();
+
+  private final CompletionTask completionTask;
+  private final AtomicBoolean completionSubmitted = new AtomicBoolean();
+
+  /** Held while calls are completed, because a handler changes what its call's predicates read. */
+  private final Object completionLock = new Object();
 
   private final int callCount;
   private final long startNanos;
@@ -66,41 +77,67 @@ final class BatchRound {
     this.calls = calls;
     this.startNanos = group.environment.getMonotonicNanos();
     this.callCount = calls.size();
-    this.progress = new Progress(new EntryBatchResponse[group.replicaCount], 0);
+    this.completionTask = new CompletionTask(group, callCount, this::completeDecidedCalls);
+    this.progress = new Progress(new BatchResponse[group.replicaCount], 0);
   }
 
-  void recordResponse(int replicaIndex, EntryBatchResponse response) {
-    if (response.getRepliesCount() != callCount) {
-      recordFailure(
-          replicaIndex,
-          PhasegateException.createUnknownOutcome(
-              ErrorCode.INTERNAL,
-              "a cache replica returned replyCount="
-                  + response.getRepliesCount()
-                  + " for commandCount="
-                  + callCount));
-      return;
-    }
+  void recordResponse(int replicaIndex, BatchResponse response) {
     Progress current = addResponse(replicaIndex, response);
-    if (current.responseCount <= group.quorumSize && !response.getReplies(0).hasFailure()) {
+    if (current.responseCount <= group.quorumSize && response.findFirstFailure() == null) {
       group.getLink(replicaIndex).setOverdue(false);
     }
     if (current.responseCount == group.quorumSize) {
       majorityDelayNanos = group.environment.getMonotonicNanos() - startNanos;
-      group.releaseBatch();
+      group.releaseBatch(majorityDelayNanos);
     }
     if (current.responseCount == group.replicaCount) {
-      completeCalls(current, /* isFinal= */ true);
+      if (!calls.isEmpty()) {
+        submitCompletion();
+      }
       completion.complete(current);
     } else if (current.responseCount >= group.quorumSize) {
       // The I/O thread first reads its other sockets, which often hold the remaining response.
-      group.runAfterReads(replicaIndex, this::completeDecidedCalls);
+      group.runAfterReads(
+          replicaIndex,
+          () -> {
+            if (progress.responseCount < group.replicaCount) {
+              submitCompletion();
+            }
+          });
     }
+  }
+
+  private void submitCompletion() {
+    // Only the first time, because an application thread may hold the lock afterwards.
+    if (!completionSubmitted.getAndSet(true)
+        && completionTask.isOffloaded
+        && callCount <= MAX_UNCONGESTED_CALL_COUNT) {
+      completeDecidedReservations();
+    }
+    completionTask.submitWork();
+  }
+
+  /** Their writes then join the next batch, instead of passing through another thread and back. */
+  private void completeDecidedReservations() {
+    Progress current = progress;
+    synchronized (completionLock) {
+      List<QuorumCall<?>> pendingCalls = calls;
+      for (int index = 0; index < pendingCalls.size(); index++) {
+        QuorumCall<?> call = pendingCalls.get(index);
+        if (call.command.kind == EntryCommand.Kind.RESERVE && !isComplete(index)) {
+          completeCall(call, index, current, /* isFinal= */ false);
+        }
+      }
+    }
+  }
+
+  private boolean isComplete(int callIndex) {
+    return (completedCalls.get() & (1L << callIndex)) != 0;
   }
 
   private void completeDecidedCalls() {
     Progress current = progress;
-    if (completeCalls(current, /* isFinal= */ false)) {
+    if (completeCalls(current, /* isFinal= */ current.responseCount == group.replicaCount)) {
       return;
     }
     if (streamSilentLinks(current).allMatch(ReplicaLink::isOverdue)) {
@@ -139,20 +176,15 @@ final class BatchRound {
     if (failure.getCode() == ErrorCode.OVERLOADED && addOverloadedReplica() == group.quorumSize) {
       group.recordOverload();
     }
-    EntryReply reply = EntryReply.newBuilder().setFailure(failure.getFailure()).build();
-    recordResponse(
-        replicaIndex,
-        EntryBatchResponse.newBuilder()
-            .addAllReplies(Collections.nCopies(callCount, reply))
-            .build());
+    recordResponse(replicaIndex, BatchResponse.createFailure(failure.getFailure(), callCount));
   }
 
   private synchronized int addOverloadedReplica() {
     return ++overloadedReplicaCount;
   }
 
-  private synchronized Progress addResponse(int replicaIndex, EntryBatchResponse response) {
-    @Nullable EntryBatchResponse[] responses = progress.responses.clone();
+  private synchronized Progress addResponse(int replicaIndex, BatchResponse response) {
+    @Nullable BatchResponse[] responses = progress.responses.clone();
     responses[replicaIndex] = response;
     progress = new Progress(responses, progress.responseCount + 1);
     return progress;
@@ -160,23 +192,24 @@ final class BatchRound {
 
   /** Returns whether every call is complete. If {@code isFinal}, any majority decides a call. */
   private boolean completeCalls(Progress current, boolean isFinal) {
-    List<QuorumCall<?>> pendingCalls = calls;
-    boolean allComplete = true;
-    for (int index = 0; index < pendingCalls.size(); index++) {
-      allComplete &=
-          (completedCalls.get() & (1L << index)) != 0
-              || completeCall(pendingCalls.get(index), index, current, isFinal);
+    synchronized (completionLock) {
+      List<QuorumCall<?>> pendingCalls = calls;
+      boolean allComplete = true;
+      for (int index = 0; index < pendingCalls.size(); index++) {
+        allComplete &=
+            isComplete(index) || completeCall(pendingCalls.get(index), index, current, isFinal);
+      }
+      if (allComplete) {
+        calls = List.of();
+      }
+      return allComplete;
     }
-    if (allComplete) {
-      calls = List.of();
-    }
-    return allComplete;
   }
 
   private boolean completeCall(QuorumCall<?> call, int index, Progress current, boolean isFinal) {
-    Replies replies = new Replies(this, current, index);
+    Replies replies = Replies.parseReplies(this, current, index);
     Failure failure = replies.findDecisiveFailure();
-    if (failure == null && !replies.hasMajority(reply -> true)) {
+    if (failure == null && !replies.hasMajority()) {
       return false;
     }
     boolean isDecided = failure != null || call.isDecided.test(replies);
@@ -184,7 +217,11 @@ final class BatchRound {
       replies = replies.refineBounds();
       isDecided = call.isDecided.test(replies);
     }
-    if (!isDecided && !isFinal) {
+    if (!isDecided
+        && (!isFinal
+            || (current.responseCount < group.replicaCount
+                && call.awaitsSequencer.test(replies)
+                && !isSequencerLate()))) {
       return false;
     }
     if (!isDecided && ReadRules.isValueUnproven(replies)) {
@@ -210,6 +247,12 @@ final class BatchRound {
       }
     }
     return true;
+  }
+
+  /** Giving up on a sequencer closes its range, which delays every writer of the key. */
+  private boolean isSequencerLate() {
+    return group.environment.getMonotonicNanos() - startNanos
+        > MIN_SEQUENCER_TIMEOUT_NANOS + SEQUENCER_TIMEOUT_ROUND_TRIPS * group.getRoundTripNanos();
   }
 
   /** Returns a replica that is only slow, and without whose reply a value would become a miss. */

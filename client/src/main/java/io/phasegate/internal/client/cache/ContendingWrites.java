@@ -30,6 +30,12 @@ final class ContendingWrites {
   }
 
   private static EntryCommand createWriteId(EntryCommand.Builder reservation) {
-    return reservation.clone().clearOrder().clearPriority().clearRevokedSequence().build();
+    return reservation
+        .clone()
+        .clearOrder()
+        .clearPriority()
+        .clearRevokedSequence()
+        .clearMinJoinableSequence()
+        .build();
   }
 }

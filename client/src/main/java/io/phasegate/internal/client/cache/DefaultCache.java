@@ -11,6 +11,7 @@ import io.phasegate.internal.client.operation.Destination;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.operation.OperationType;
 import io.phasegate.internal.client.operation.PendingRead;
+import io.phasegate.internal.client.sql.NonPrimaryReads;
 import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.EntryReply;
@@ -31,6 +32,7 @@ public final class DefaultCache<T> extends Cache<T> {
   private final Format<T> format;
   private final List<CacheBinding> declaredBindings;
   private final HitDecoder<T> decoder;
+  private final ReadEncoder readEncoder;
 
   public DefaultCache(
       OperationRunner runner,
@@ -41,6 +43,7 @@ public final class DefaultCache<T> extends Cache<T> {
     this.runner = runner;
     this.quorum = quorum;
     this.format = format;
+    this.readEncoder = new ReadEncoder(format);
     this.decoder = new HitDecoder<>(runner, format, quorum.conversionLimiter);
   }
 
@@ -55,6 +58,7 @@ public final class DefaultCache<T> extends Cache<T> {
   }
 
   private PendingRead<ReadResult<T>> startRead(String key) {
+    NonPrimaryReads.recordRead();
     return new PendingRead<>(
         runner.runWithRetries(
             Destination.forKey(OperationType.CACHE_READ, format, key, quorum.getGroupCount()),
@@ -115,7 +119,7 @@ public final class DefaultCache<T> extends Cache<T> {
   private CompletableFuture<Supplier<ReadResult<T>>> readEntry(Attempt attempt, String key) {
     return quorum.readEntry(
         attempt,
-        format,
+        readEncoder,
         key,
         replies -> ReadRules.findReadResult(replies, /* earlier= */ null) != null,
         replies -> handleReplies(attempt, key, replies),

@@ -9,6 +9,7 @@ import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.operation.OperationType;
 import io.phasegate.internal.client.operation.PendingRead;
 import io.phasegate.internal.client.sql.JoinedTransactions;
+import io.phasegate.internal.client.sql.NonPrimaryReads;
 import io.phasegate.internal.client.sql.SqlCalls;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.runtime.Futures;
@@ -43,10 +44,16 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   private final RowSource<T> source;
   private final String keyPrefix;
   private final HitDecoder<T> decoder;
+  private final ReadEncoder readEncoder;
   private final JoinedTransactions transactions;
 
   /** The hashes of keys that recently had no row. No fill would end a wait for them. */
   private final AtomicIntegerArray absentRowHashes = new AtomicIntegerArray(ABSENT_ROW_SLOT_COUNT);
+
+  /** The completed epoch only rises, so the entries stay readable for that attempt. */
+  private record ReadablePrefix(Attempt attempt, String prefix) {}
+
+  private volatile @Nullable ReadablePrefix readablePrefix;
 
   /**
    * The caller's part in a miss.
@@ -67,6 +74,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
     this.runner = runner;
     this.quorum = quorum;
     this.source = source;
+    this.readEncoder = new ReadEncoder(source.cacheFormat);
     this.keyPrefix = keyPrefix;
     this.decoder = new HitDecoder<>(runner, source.cacheFormat, quorum.conversionLimiter);
   }
@@ -90,7 +98,17 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
 
   Lookup<T> lookUp(String rowKey, @Nullable Consumer<Consumer<T>> fillListener) {
     Caller<T> caller = new Caller<>(transactions.findCalls().orElse(null), fillListener);
-    return PendingRead.awaitResult(() -> startRead(rowKey, caller), this::toFailedLookup);
+    Lookup<T> lookup =
+        PendingRead.awaitResult(() -> startRead(rowKey, caller), this::toFailedLookup);
+    if (lookup.cacheHit()) {
+      NonPrimaryReads.recordRead();
+    }
+    return lookup;
+  }
+
+  RowLoad.Entry identifyEntry(String rowKey) {
+    return new RowLoad.Entry(
+        new RowLoad.Row(source.tableFormat, rowKey), source.cacheFormat.getName(), keyPrefix);
   }
 
   @Override
@@ -100,9 +118,14 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
 
   @Override
   public CompletableFuture<Lookup<T>> lookUpAsync(String rowKey) {
-    return transactions.findCalls().isPresent()
-        ? CompletableFuture.completedFuture(lookUp(rowKey, /* fillListener= */ null))
-        : startRead(rowKey, new Caller<>(null, null)).decodeAsync(runner.getApplicationExecutor());
+    if (transactions.findCalls().isPresent()) {
+      return CompletableFuture.completedFuture(lookUp(rowKey, /* fillListener= */ null));
+    }
+    if (!RowLoad.isRunningOnThread()) {
+      // Only another thread learns whether this is a hit.
+      NonPrimaryReads.recordRead();
+    }
+    return startRead(rowKey, new Caller<>(null, null)).decodeAsync(runner.getApplicationExecutor());
   }
 
   private PendingRead<Lookup<T>> startRead(String rowKey, Caller<T> caller) {
@@ -114,18 +137,35 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   }
 
   private CompletableFuture<Supplier<Lookup<T>>> fetchRow(String rowKey, Caller<T> caller) {
-    boolean mayHaveWritten = caller.transaction() != null && caller.transaction().mayHaveWritten();
+    boolean bypassesCache =
+        RowLoad.mayDependOn(identifyEntry(rowKey))
+            || (caller.transaction() != null && caller.transaction().mayHaveWritten());
     return runner.run(
         // A read falls back from the cache to the table, so only the table shard can stall it.
         Destination.forKey(
             OperationType.CACHE_READ, source.tableFormat, rowKey, source.getShardCount()),
-        attempt ->
-            !mayHaveWritten
-                    && isBindingComplete(attempt.state())
-                    && Limits.isWithinKeyLimit(createCacheKey(attempt, rowKey))
-                ? readEntry(attempt, rowKey, 1, caller)
-                : readRow(attempt, rowKey, null, caller),
+        attempt -> {
+          String prefix = bypassesCache ? null : findReadablePrefix(attempt);
+          String cacheKey = prefix == null ? null : prefix.concat(rowKey);
+          return cacheKey != null && Limits.isWithinKeyLimit(cacheKey)
+              ? readEntry(attempt, rowKey, cacheKey, 1, caller)
+              : readRow(attempt, rowKey, null, caller);
+        },
         error -> () -> toFailedLookup(error));
+  }
+
+  /** Returns what precedes a row's key in its entry's key, if {@code attempt} may read entries. */
+  @SuppressWarnings("ReferenceEquality") // A session has one attempt object for each epoch.
+  private @Nullable String findReadablePrefix(Attempt attempt) {
+    ReadablePrefix known = readablePrefix;
+    if (known == null || known.attempt() != attempt) {
+      if (!isBindingComplete(attempt.state())) {
+        return null;
+      }
+      known = new ReadablePrefix(attempt, createCacheKey(attempt, /* rowKey= */ ""));
+      readablePrefix = known;
+    }
+    return known.prefix();
   }
 
   /** Until the binding's step is complete, a writer of an older epoch may skip the invalidation. */
@@ -144,18 +184,23 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   }
 
   private CompletableFuture<Supplier<Lookup<T>>> readEntry(
-      Attempt attempt, String rowKey, int readCount, Caller<T> caller) {
+      Attempt attempt, String rowKey, String cacheKey, int readCount, Caller<T> caller) {
     return quorum.readEntry(
         attempt,
-        source.cacheFormat,
-        createCacheKey(attempt, rowKey),
+        readEncoder,
+        cacheKey,
         ReadRules::isRowReadDecided,
-        replies -> handleReplies(attempt, rowKey, replies, readCount, caller),
+        replies -> handleReplies(attempt, rowKey, cacheKey, replies, readCount, caller),
         failure -> readRow(attempt, rowKey, null, caller));
   }
 
   private CompletableFuture<Supplier<Lookup<T>>> handleReplies(
-      Attempt attempt, String rowKey, Replies replies, int readCount, Caller<T> caller) {
+      Attempt attempt,
+      String rowKey,
+      String cacheKey,
+      Replies replies,
+      int readCount,
+      Caller<T> caller) {
     EntryReply hit = ReadRules.findRowEntry(replies);
     if (hit != null && !source.isComplete(attempt, hit)) {
       return readRow(attempt, rowKey, replies, caller);
@@ -167,8 +212,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
               new Lookup<>(
                   // A conversion would make a derived entry a miss.
                   source.copiesRows()
-                      ? decoder.decodeHit(
-                          attempt, replies.getGroup(), createCacheKey(attempt, rowKey), hit)
+                      ? decoder.decodeHit(attempt, replies.getGroup(), cacheKey, hit)
                       : decoder.decodeWithoutConversion(hit),
                   true));
     }
@@ -177,7 +221,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
         && !isFillNeeded(replies)) {
       return Futures.createDelay(
               runner.getEnvironment(), FIRST_FILL_WAIT.multipliedBy(1L << (readCount - 1)))
-          .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1, caller));
+          .thenCompose(unused -> readEntry(attempt, rowKey, cacheKey, readCount + 1, caller));
     }
     return readRow(attempt, rowKey, replies, caller);
   }
@@ -188,16 +232,14 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   }
 
   /**
-   * Starts a fill if one is needed, and returns whether it did. The fill reads the table, because a
-   * copy from another replica could restore an invalidated entry.
+   * Starts a fill if one is needed. The fill reads the table, because a copy from another replica
+   * could restore an invalidated entry.
    */
-  private boolean refillReplicas(Attempt attempt, String rowKey, Replies replies) {
-    boolean isDue = isFillNeeded(replies) && quorum.refillLimiter.tryAcquire();
-    if (isDue) {
+  private void refillReplicas(Attempt attempt, String rowKey, Replies replies) {
+    if (isFillNeeded(replies) && quorum.refillLimiter.tryAcquire()) {
       readRow(attempt, rowKey, replies, new Caller<>(null, null))
           .thenApplyAsync(Supplier::get, runner.getApplicationExecutor());
     }
-    return isDue;
   }
 
   /**

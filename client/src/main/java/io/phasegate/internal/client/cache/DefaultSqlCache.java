@@ -3,8 +3,8 @@ package io.phasegate.internal.client.cache;
 import io.phasegate.client.cache.SqlCache;
 import io.phasegate.internal.client.operation.BlockingCalls;
 import io.phasegate.internal.client.sql.JoinedTransactions;
+import io.phasegate.internal.client.sql.NonPrimaryReads;
 import io.phasegate.internal.client.sql.SqlTransaction;
-import io.phasegate.internal.client.sql.StandbyReads;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -15,10 +15,31 @@ import org.jspecify.annotations.Nullable;
 public final class DefaultSqlCache<T> extends SqlCache<T> {
   private final DefaultReadThroughCache<T> entries;
   private final JoinedTransactions transactions;
+  private final Consumer<T> discardingFiller = DefaultSqlCache::discardValue;
 
   public DefaultSqlCache(DefaultReadThroughCache<T> entries, JoinedTransactions transactions) {
     this.entries = entries;
     this.transactions = transactions;
+  }
+
+  @Override
+  public <E extends Exception> Optional<T> get(String rowKey, Loader<T, E> loader) throws E {
+    SqlCache.Lookup<T> lookup = lookUp(rowKey);
+    if (lookup.value().isPresent()) {
+      return lookup.value();
+    }
+    RowLoad load = startLoad(rowKey, lookup);
+    try (load) {
+      Optional<T> loaded = loader.loadValue();
+      loaded.ifPresent(lookup.filler());
+      return loaded;
+    }
+  }
+
+  /** Marks the start of the loader that follows {@code miss}, a result of {@link #lookUp}. */
+  public RowLoad startLoad(String rowKey, SqlCache.Lookup<T> miss) {
+    return RowLoad.startLoad(
+        miss.filler().equals(discardingFiller) ? null : entries.identifyEntry(rowKey));
   }
 
   @Override
@@ -30,18 +51,21 @@ public final class DefaultSqlCache<T> extends SqlCache<T> {
   public SqlCache.Lookup<T> lookUp(String rowKey) {
     if (transactions.findCalls().isEmpty() && !transactions.listReadingTransactions().isEmpty()) {
       // The loader would read in a transaction whose snapshot no check can see.
-      return new SqlCache.Lookup<>(getIfPresent(rowKey), value -> {});
+      return new SqlCache.Lookup<>(getIfPresent(rowKey), discardingFiller);
     }
     Optional<SqlTransaction> joined = transactions.findTransaction();
-    BooleanSupplier hasReadStandby = StandbyReads.watchThread();
     AtomicReference<@Nullable Consumer<T>> fill = new AtomicReference<>();
+    Optional<T> cached = entries.lookUp(rowKey, fill::set).result().getOrThrow();
+    Consumer<T> filler = fill.get();
+    if (filler == null) {
+      return new SqlCache.Lookup<>(cached, discardingFiller);
+    }
+    BooleanSupplier hasNonPrimaryRead = NonPrimaryReads.watchThread();
     return new SqlCache.Lookup<>(
-        entries.lookUp(rowKey, fill::set).result().getOrThrow(),
+        cached,
         value -> {
-          Consumer<T> filler = fill.get();
           // The loader may have read a replaced row, or an uncommitted write.
-          if (filler != null
-              && !hasReadStandby.getAsBoolean()
+          if (!hasNonPrimaryRead.getAsBoolean()
               && joined.stream().allMatch(SqlTransaction::isOpen)
               && transactions.listReadingTransactions().stream()
                   .noneMatch(SqlTransaction::mayHaveWritten)) {
@@ -49,6 +73,8 @@ public final class DefaultSqlCache<T> extends SqlCache<T> {
           }
         });
   }
+
+  private static void discardValue(Object unusedValue) {}
 
   @Override
   public void invalidateEntry(String rowKey) {

@@ -9,6 +9,7 @@ import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,11 @@ final class HitDecoder<T> {
   private final OperationRunner runner;
   private final Format<T> format;
   private final IntervalLimiter conversionLimiter;
+
+  private record WriteVersion(Attempt attempt, int version) {}
+
+  /** A lookup in the session's state would take several cache misses for each hit. */
+  private volatile @Nullable WriteVersion writeVersion;
 
   HitDecoder(OperationRunner runner, Format<T> format, IntervalLimiter conversionLimiter) {
     this.runner = runner;
@@ -34,12 +40,22 @@ final class HitDecoder<T> {
   ReadResult<T> decodeHit(Attempt attempt, ReplicaGroup group, String key, EntryReply hit) {
     Envelope envelope = Replies.parseEnvelope(hit);
     T value = runner.getMetrics().decodeRecord(format, envelope);
-    if (envelope.getVersion() != attempt.getFormatState(format.getName()).getWriteVersion()
+    if (envelope.getVersion() != getWriteVersion(attempt)
         && runner.getCompletedEpoch() >= attempt.state().getEpoch()
         && conversionLimiter.tryAcquire()) {
       convertEntry(attempt, group, key, hit.getRevision(), envelope);
     }
     return new ReadResult.Value<>(value, hit.getRevision(), envelope.getVersion());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A session has one attempt object for each epoch.
+  private int getWriteVersion(Attempt attempt) {
+    WriteVersion known = writeVersion;
+    if (known == null || known.attempt() != attempt) {
+      known = new WriteVersion(attempt, attempt.getFormatState(format.getName()).getWriteVersion());
+      writeVersion = known;
+    }
+    return known.version();
   }
 
   ReadResult<T> decodeWithoutConversion(EntryReply hit) {

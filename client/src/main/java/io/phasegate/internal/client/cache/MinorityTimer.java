@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * Ends the wait of a majority whose replies decide nothing for the remaining replicas, after 10 to
- * 20 ms. One timer serves all waits, because nearly every one ends earlier. Thread-safe.
+ * 20 ms. It also ends the wait of a {@link CompletionTask}. One timer serves all waits, because
+ * nearly every one ends earlier. Thread-safe.
  */
 final class MinorityTimer {
   private static final Duration INTERVAL = Duration.ofMillis(10);

@@ -5,18 +5,24 @@ import io.phasegate.protocol.EntryCommand;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A command that awaits the replies of a majority. Its handlers are not stages of a future, because
  * each stage would cost the I/O thread several cache misses.
  */
 final class QuorumCall<R> {
-  final EntryCommand command;
-  final int commandBytes;
+  final EncodedCommand command;
   final Predicate<Replies> isDecided;
 
   /** Completes like the future that a handler returns. */
   final CompletableFuture<R> result = new CompletableFuture<>();
+
+  /** Whether undecided replies lack one without which the call would close a range. */
+  Predicate<Replies> awaitsSequencer = replies -> false;
+
+  /** The set whose first round this is. If that is combined, no handler of this call runs. */
+  @Nullable CombinableSet combinableSet;
 
   private final Function<Replies, CompletableFuture<R>> replyHandler;
   private final Function<PhasegateException, CompletableFuture<R>> failureHandler;
@@ -32,8 +38,15 @@ final class QuorumCall<R> {
       Predicate<Replies> isDecided,
       Function<Replies, CompletableFuture<R>> replyHandler,
       Function<PhasegateException, CompletableFuture<R>> failureHandler) {
+    this(EncodedCommand.of(command), isDecided, replyHandler, failureHandler);
+  }
+
+  QuorumCall(
+      EncodedCommand command,
+      Predicate<Replies> isDecided,
+      Function<Replies, CompletableFuture<R>> replyHandler,
+      Function<PhasegateException, CompletableFuture<R>> failureHandler) {
     this.command = command;
-    this.commandBytes = command.getSerializedSize();
     this.isDecided = isDecided;
     this.replyHandler = replyHandler;
     this.failureHandler = failureHandler;
@@ -46,6 +59,16 @@ final class QuorumCall<R> {
         replies -> true,
         CompletableFuture::completedFuture,
         CompletableFuture::failedFuture);
+  }
+
+  QuorumCall<R> withSequencerWait(Predicate<Replies> condition) {
+    awaitsSequencer = condition;
+    return this;
+  }
+
+  QuorumCall<R> withCombinableSet(@Nullable CombinableSet set) {
+    combinableSet = set;
+    return this;
   }
 
   void handleReplies(Replies replies) {
@@ -66,6 +89,10 @@ final class QuorumCall<R> {
   }
 
   private void completeLike(CompletableFuture<R> source) {
+    if (source.isDone() && !source.isCompletedExceptionally()) {
+      result.complete(source.join());
+      return;
+    }
     source.handle(
         (value, error) ->
             error == null ? result.complete(value) : result.completeExceptionally(error));

@@ -28,13 +28,22 @@ final class ReadRules {
         || replies.hasMajority(reply -> !reply.getTableBacked());
   }
 
-  /** Returns a reply whose revision, or whose miss, a majority shares. */
+  /**
+   * Returns a reply whose revision, or whose miss, a majority shares. An entry with a range keeps
+   * its revision as a tombstone when it expires, and counts as expired if it has on any replica.
+   */
   static @Nullable EntryReply findAgreedReply(Replies replies) {
     for (int index = 0; index < replies.getReplicaCount(); index++) {
       EntryReply reply = replies.findReply(index);
       if (reply != null
           && replies.hasMajority(other -> other.getRevision() == reply.getRevision())) {
-        return reply;
+        EntryReply expired =
+            hasValue(reply)
+                ? replies.findHighest(
+                    other -> other.getDeleted() && other.getRevision() == reply.getRevision(),
+                    BY_REVISION)
+                : null;
+        return expired == null ? reply : expired;
       }
     }
     return null;

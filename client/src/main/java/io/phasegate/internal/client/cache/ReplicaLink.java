@@ -3,13 +3,13 @@ package io.phasegate.internal.client.cache;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
-import io.phasegate.protocol.EntryBatch;
-import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FillToken;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,7 +38,7 @@ final class ReplicaLink {
   private volatile FillToken latestToken = FillToken.getDefaultInstance();
   private volatile boolean overdue;
 
-  private final EntryBatch.Builder deferredWrites = EntryBatch.newBuilder();
+  private final List<EncodedCommand> deferredWrites = new ArrayList<>();
   private long lastProbeNanos;
 
   ReplicaLink(Environment environment, CacheStore store, int shard) {
@@ -60,6 +60,11 @@ final class ReplicaLink {
     }
   }
 
+  /** Returns whether the next request will probably get no reply in time. */
+  boolean isSuspected() {
+    return overdue || lagging.get() || isLost();
+  }
+
   boolean isLost() {
     return liveness.isLost(environment.getMonotonicNanos());
   }
@@ -74,14 +79,14 @@ final class ReplicaLink {
 
   /** Sends {@code batch} with this replica's shard, and passes the outcome to a handler. */
   void sendBatch(
-      EntryBatch.Builder batch,
-      Consumer<EntryBatchResponse> responseHandler,
+      List<EncodedCommand> batch,
+      Consumer<BatchResponse> responseHandler,
       Consumer<PhasegateException> failureHandler) {
     if (sentBatchCount.get() - lastAnsweredBatchNumber.get() >= MAX_LAG_BATCH_COUNT) {
       lagging.set(true);
     }
     if (lagging.get()) {
-      deferWrites(batch.getCommandsList()).forEach(this::sendDeferredBatch);
+      deferWrites(batch).forEach(this::sendDeferredBatch);
       failureHandler.accept(
           PhasegateException.createUnknownOutcome(
               ErrorCode.TIMEOUT,
@@ -91,8 +96,7 @@ final class ReplicaLink {
     liveness.recordRequest(environment.getMonotonicNanos());
     long batchNumber = sentBatchCount.incrementAndGet();
     unansweredBatchCount.incrementAndGet();
-    store
-        .runBatch(batch.setShard(shard).build())
+    runBatch(batch)
         .whenComplete(
             (response, error) -> {
               recordOutcome(batchNumber, response, error);
@@ -107,15 +111,23 @@ final class ReplicaLink {
             });
   }
 
+  private CompletableFuture<BatchResponse> runBatch(List<EncodedCommand> batch) {
+    int commandCount = batch.size();
+    return store
+        .runEncodedBatch(shard, EncodedCommand.encodeBatch(shard, batch))
+        .thenApply(response -> BatchResponse.parseResponse(response.toByteArray(), commandCount));
+  }
+
   /** Returns the batches to send: each full one, and a probe if one is due. */
-  private synchronized List<EntryBatch> deferWrites(List<EntryCommand> commands) {
-    List<EntryBatch> batches = new ArrayList<>();
-    for (EntryCommand command : commands) {
-      if (command.getKind() != EntryCommand.Kind.READ
-          && command.getKind() != EntryCommand.Kind.RESERVE
-          && command.getKind() != EntryCommand.Kind.FILL) {
-        if (deferredWrites.addCommands(command).getCommandsCount()
-            == CacheStore.MAX_COMMAND_COUNT) {
+  private synchronized List<List<EncodedCommand>> deferWrites(List<EncodedCommand> commands) {
+    List<List<EncodedCommand>> batches = new ArrayList<>();
+    for (EncodedCommand command : commands) {
+      if (command.kind != EntryCommand.Kind.READ
+          && command.kind != EntryCommand.Kind.RESERVE
+          && command.kind != EntryCommand.Kind.ANNOUNCE
+          && command.kind != EntryCommand.Kind.FILL) {
+        deferredWrites.add(command);
+        if (deferredWrites.size() == CacheStore.MAX_COMMAND_COUNT) {
           batches.add(takeDeferredWrites());
         }
       }
@@ -128,40 +140,36 @@ final class ReplicaLink {
     return batches;
   }
 
-  private synchronized EntryBatch takeDeferredWrites() {
-    EntryBatch batch = deferredWrites.setShard(shard).build();
-    deferredWrites.clearCommands();
+  private synchronized List<EncodedCommand> takeDeferredWrites() {
+    List<EncodedCommand> batch = List.copyOf(deferredWrites);
+    deferredWrites.clear();
     return batch;
   }
 
-  private void sendDeferredBatch(EntryBatch batch) {
+  private void sendDeferredBatch(List<EncodedCommand> batch) {
     liveness.recordRequest(environment.getMonotonicNanos());
     long batchNumber = sentBatchCount.get();
-    store
-        .runBatch(batch)
-        .whenComplete((response, error) -> recordOutcome(batchNumber, response, error));
+    runBatch(batch).whenComplete((response, error) -> recordOutcome(batchNumber, response, error));
   }
 
   /** An external store reports the failure of its connection in each reply. */
-  private void updateLiveness(@Nullable EntryBatchResponse response, @Nullable Throwable error) {
+  private void updateLiveness(@Nullable BatchResponse response, @Nullable Throwable error) {
     long nowNanos = environment.getMonotonicNanos();
+    Failure firstFailure = response == null ? null : response.findFirstFailure();
     if (error != null) {
       liveness.recordFailure(PhasegateException.from(error).getCode(), nowNanos);
-    } else if (response != null
-        && response.getRepliesCount() > 0
-        && response.getReplies(0).hasFailure()
-        && !response.getReplies(0).getFailure().hasFence()) {
-      liveness.recordFailure(response.getReplies(0).getFailure().getCode(), nowNanos);
+    } else if (firstFailure != null && !firstFailure.hasFence()) {
+      liveness.recordFailure(firstFailure.getCode(), nowNanos);
     } else {
       liveness.recordAnswer(nowNanos);
     }
   }
 
   private void recordOutcome(
-      long batchNumber, @Nullable EntryBatchResponse response, @Nullable Throwable error) {
+      long batchNumber, @Nullable BatchResponse response, @Nullable Throwable error) {
     updateLiveness(response, error);
-    if (response != null && response.hasToken()) {
-      latestToken = response.getToken();
+    if (response != null && response.token != null) {
+      latestToken = response.token;
     }
     boolean answered = error == null || PhasegateException.from(error).getFailure().hasFence();
 

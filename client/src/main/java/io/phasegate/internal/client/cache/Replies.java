@@ -5,7 +5,6 @@ import io.phasegate.internal.spi.RemovalRules;
 import io.phasegate.internal.spi.RemovalRules.Verdict;
 import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.internal.store.driver.Messages;
-import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.Failure;
@@ -14,43 +13,74 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replies that the replicas of a group had given to one command at one moment. Immutable. */
 final class Replies {
-  private static final @Nullable EntryReply[] NO_REPLIES = {};
-
   private final BatchRound round;
   private final BatchRound.Progress progress;
   private final int commandIndex;
 
-  /** A bit for each replica whose reply is ignored. */
-  private final int excludedReplicas;
-
   /**
-   * By replica index: replies with a lower bound than the replica has sent. Empty if there are
-   * none.
+   * By replica index, with null for an outstanding or ignored one. Equal replies are one object.
    */
-  private final @Nullable EntryReply[] refinedReplies;
+  private final @Nullable EntryReply[] replies;
 
-  Replies(BatchRound round, BatchRound.Progress progress, int commandIndex) {
-    this(round, progress, commandIndex, 0, NO_REPLIES);
-  }
+  /** The number of replies that are no failure. */
+  private final int successCount;
 
+  /** The reply that each of them equals, if there is one. */
+  private final @Nullable EntryReply unanimousReply;
+
+  @SuppressWarnings("ReferenceEquality") // Equal replies that are different objects only cost time.
   private Replies(
       BatchRound round,
       BatchRound.Progress progress,
       int commandIndex,
-      int excludedReplicas,
-      @Nullable EntryReply[] refinedReplies) {
-    this.refinedReplies = refinedReplies;
-    this.excludedReplicas = excludedReplicas;
+      @Nullable EntryReply[] replies) {
     this.round = round;
     this.progress = progress;
     this.commandIndex = commandIndex;
+    this.replies = replies;
+    int count = 0;
+    EntryReply unanimous = null;
+    for (EntryReply reply : replies) {
+      if (reply != null && !reply.hasFailure()) {
+        unanimous = count++ == 0 || reply == unanimous ? reply : null;
+      }
+    }
+    this.successCount = count;
+    this.unanimousReply = unanimous;
+  }
+
+  static Replies parseReplies(BatchRound round, BatchRound.Progress progress, int commandIndex) {
+    return addResponses(round, progress, commandIndex, new EntryReply[progress.responses.length]);
+  }
+
+  /** Fills the elements of {@code replies} that are null although their replicas have responded. */
+  private static Replies addResponses(
+      BatchRound round,
+      BatchRound.Progress progress,
+      int commandIndex,
+      @Nullable EntryReply[] replies) {
+    for (int index = 0; index < replies.length; index++) {
+      BatchResponse response = progress.responses[index];
+      for (int other = 0;
+          response != null && replies[index] == null && other < replies.length;
+          other++) {
+        if (replies[other] != null
+            && response.hasEqualReply(
+                Objects.requireNonNull(progress.responses[other]), commandIndex)) {
+          replies[index] = replies[other];
+        }
+      }
+      if (response != null && replies[index] == null) {
+        replies[index] = response.parseReply(commandIndex);
+      }
+    }
+    return new Replies(round, progress, commandIndex, replies);
   }
 
   ReplicaGroup getGroup() {
@@ -63,14 +93,8 @@ final class Replies {
 
   /** Returns the reply of a replica, unless it is outstanding or a failure. */
   @Nullable EntryReply findReply(int replicaIndex) {
-    EntryBatchResponse response = progress.responses[replicaIndex];
-    EntryReply reply = response == null ? null : response.getReplies(commandIndex);
-    if (reply == null || reply.hasFailure() || (excludedReplicas & (1 << replicaIndex)) != 0) {
-      return null;
-    }
-    return refinedReplies.length == 0 || refinedReplies[replicaIndex] == null
-        ? reply
-        : refinedReplies[replicaIndex];
+    EntryReply reply = replies[replicaIndex];
+    return reply == null || reply.hasFailure() ? null : reply;
   }
 
   /**
@@ -80,7 +104,7 @@ final class Replies {
     EntryReply latest = findLatestEntry();
     Map<Integer, Verdict> verdicts = new TreeMap<>();
     for (int holderIndex = 0; latest != null && holderIndex < getReplicaCount(); holderIndex++) {
-      EntryBatchResponse holder = progress.responses[holderIndex];
+      BatchResponse holder = progress.responses[holderIndex];
       for (int index = 0;
           holder != null
               && Objects.equals(latest, findReply(holderIndex))
@@ -92,9 +116,7 @@ final class Replies {
               index,
               reply.hasRemovalEvidence()
                   ? RemovalRules.judgeEntry(
-                      latest.getOrder(),
-                      holder.getRemovalPositionsList(),
-                      reply.getRemovalEvidence())
+                      latest.getOrder(), holder.parseRemovalPositions(), reply.getRemovalEvidence())
                   : Verdict.SKIPPED);
         }
       }
@@ -112,7 +134,7 @@ final class Replies {
     }
     WriteOrder bound =
         latest.getOrder().toBuilder().setSequence(latest.getOrder().getSequence() - 1).build();
-    @Nullable EntryReply[] refined = new EntryReply[getReplicaCount()];
+    @Nullable EntryReply[] refined = replies.clone();
     judgeHiddenEntry()
         .forEach(
             (index, verdict) -> {
@@ -124,7 +146,7 @@ final class Replies {
                         .build();
               }
             });
-    return new Replies(round, progress, commandIndex, excludedReplicas, refined);
+    return new Replies(round, progress, commandIndex, refined);
   }
 
   private @Nullable EntryReply findLatestEntry() {
@@ -132,6 +154,10 @@ final class Replies {
         ReadRules::isEntry,
         ((Comparator<EntryReply>) Replies::compareOrders)
             .thenComparingLong(EntryReply::getRevision));
+  }
+
+  boolean isOutstanding(int replicaIndex) {
+    return progress.responses[replicaIndex] == null;
   }
 
   /** Returns whether a replica's reply is outstanding, or a failure that load can cause. */
@@ -143,28 +169,34 @@ final class Replies {
   }
 
   @Nullable Failure findFailure(int replicaIndex) {
-    EntryBatchResponse response = progress.responses[replicaIndex];
-    EntryReply reply = response == null ? null : response.getReplies(commandIndex);
+    EntryReply reply = replies[replicaIndex];
     return reply != null && reply.hasFailure() ? reply.getFailure() : null;
   }
 
   /** Returns the replies that satisfy {@code condition}. */
   Replies selectReplies(Predicate<EntryReply> condition) {
-    int excluded = 0;
+    @Nullable EntryReply[] selected = new EntryReply[replies.length];
     for (int index = 0; index < getReplicaCount(); index++) {
       EntryReply reply = findReply(index);
-      excluded |= reply != null && condition.test(reply) ? 0 : 1 << index;
+      selected[index] = reply != null && condition.test(reply) ? reply : null;
     }
-    return new Replies(round, progress, commandIndex, excluded, refinedReplies);
+    return new Replies(round, progress, commandIndex, selected);
   }
 
   int countReplies(Predicate<EntryReply> condition) {
+    if (unanimousReply != null) {
+      return condition.test(unanimousReply) ? successCount : 0;
+    }
     int count = 0;
     for (int index = 0; index < getReplicaCount(); index++) {
       EntryReply reply = findReply(index);
       count += reply != null && condition.test(reply) ? 1 : 0;
     }
     return count;
+  }
+
+  boolean hasMajority() {
+    return successCount >= round.group.quorumSize;
   }
 
   boolean hasMajority(Predicate<EntryReply> condition) {
@@ -174,6 +206,9 @@ final class Replies {
   /** Returns the highest reply, by {@code comparator}, that satisfies {@code condition}. */
   @Nullable EntryReply findHighest(
       Predicate<EntryReply> condition, Comparator<EntryReply> comparator) {
+    if (unanimousReply != null) {
+      return condition.test(unanimousReply) ? unanimousReply : null;
+    }
     EntryReply highest = null;
     for (int index = 0; index < getReplicaCount(); index++) {
       EntryReply reply = findReply(index);
@@ -206,9 +241,14 @@ final class Replies {
     return possibleReplyCount < round.group.quorumSize ? lastFailure : null;
   }
 
-  /** Calls {@code action} when every replica has replied or failed. */
-  <R> CompletableFuture<R> handleAllReplies(Function<Replies, R> action) {
-    return round.completion.thenApply(all -> action.apply(new Replies(round, all, commandIndex)));
+  /** Calls {@code action} once every replica has replied or failed. */
+  void handleAllReplies(Consumer<Replies> action) {
+    if (progress.responseCount == replies.length) {
+      action.accept(this);
+    } else {
+      round.completion.thenAccept(
+          all -> action.accept(addResponses(round, all, commandIndex, replies.clone())));
+    }
   }
 
   static boolean hasEnvelope(EntryReply reply) {

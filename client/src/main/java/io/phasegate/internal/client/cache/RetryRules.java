@@ -1,6 +1,7 @@
 package io.phasegate.internal.client.cache;
 
 import io.phasegate.internal.spi.WriteOrders;
+import io.phasegate.protocol.Announcer;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.WriteOrder;
 import org.jspecify.annotations.Nullable;
@@ -9,11 +10,24 @@ import org.jspecify.annotations.Nullable;
  * Decides whether a write is complete or may be sent with a new order, so that it takes effect
  * once.
  *
+ * @param coveringVersion a further writer version whose sets replace all that this write does, or 0
  * @param minOrder above the order of every write that a replica had stored when this one began
  * @param lastWrite its latest send, if any
+ * @param announcement its latest one, if any
+ * @param announcedRangeEnd the end of the range in which that announcement can still get a sequence
  */
 record RetryRules(
-    int writerVersion, WriteOrder minOrder, WriteProgress.@Nullable SentWrite lastWrite) {
+    int writerVersion,
+    int coveringVersion,
+    WriteOrder minOrder,
+    WriteProgress.@Nullable SentWrite lastWrite,
+    @Nullable Announcer announcement,
+    @Nullable WriteOrder announcedRangeEnd) {
+  RetryRules withoutLastWrite() {
+    return new RetryRules(
+        writerVersion, coveringVersion, minOrder, null, announcement, announcedRangeEnd);
+  }
+
   /**
    * Returns a successor that is chosen, or has expired on a majority. The write has taken effect,
    * or does so just before the one that the successor includes.
@@ -21,12 +35,18 @@ record RetryRules(
   @Nullable EntryReply findSuccessor(Replies replies) {
     return replies.findHighest(
         reply ->
-            isSuccessor(reply)
+            endsWriteOnceChosen(reply)
                 && (ReadRules.isEntry(reply)
                     ? ReadRules.isChosen(replies, reply)
                     : replies.hasMajority(
                         other -> !ReadRules.isEntry(other) && isSuccessor(other))),
         Replies::compareOrders);
+  }
+
+  boolean endsWriteOnceChosen(EntryReply reply) {
+    return isSuccessor(reply)
+        && (announcedRangeEnd == null
+            || WriteOrders.compareOrders(reply.getOrder(), announcedRangeEnd) > 0);
   }
 
   /** Returns whether another reply could show that the write is complete. */
@@ -36,17 +56,23 @@ record RetryRules(
 
   /**
    * Returns whether {@code reply} is or has merged a delete, or a write of {@code writerVersion},
-   * from {@code minOrder} on, and {@code lastWrite} cannot replace it.
+   * from {@code minOrder} on, or has merged the announcement. {@code lastWrite} cannot replace it.
    */
   boolean isSuccessor(EntryReply reply) {
-    return writerVersion >= 0
-        && WriteOrders.compareOrders(reply.getOrder(), minOrder) >= 0
+    return Writer.isShared(writerVersion)
         && compareWithLastWrite(reply) >= 0
+        && (includesLaterWrite(reply)
+            || (announcement != null && MergeHistory.includesAnnouncement(reply, announcement)));
+  }
+
+  private boolean includesLaterWrite(EntryReply reply) {
+    return WriteOrders.compareOrders(reply.getOrder(), minOrder) >= 0
         && MergeHistory.listWrites(reply).stream()
             .anyMatch(
                 write ->
                     (write.getWriterVersion() == MergeHistory.DELETE_WRITER_VERSION
-                            || write.getWriterVersion() == writerVersion)
+                            || write.getWriterVersion() == writerVersion
+                            || write.getWriterVersion() == coveringVersion)
                         && WriteOrders.compareOrders(write.getOrder(), minOrder) >= 0);
   }
 
@@ -57,7 +83,7 @@ record RetryRules(
    * @param current the current reply among {@code replies}, if they prove one
    */
   boolean isSuccessorLost(Replies replies, @Nullable EntryReply current) {
-    if (lastWrite == null || writerVersion < 0) {
+    if (lastWrite == null || !Writer.isShared(writerVersion)) {
       return false;
     }
     if (current == null || !ReadRules.isEntry(current)) {

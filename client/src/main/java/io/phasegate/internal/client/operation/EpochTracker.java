@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EpochTracker {
   private final long sessionId;
+  private final int serviceId;
   private final AtomicLong completedEpoch = new AtomicLong();
   private volatile Epoch current;
   private volatile @Nullable Failure refusal;
@@ -22,8 +23,13 @@ public final class EpochTracker {
   private CompletableFuture<Void> olderEpochsDrained = CompletableFuture.allOf();
   private boolean closed;
 
-  /** Creates a tracker at epoch 0, which has no formats. */
   public EpochTracker(long sessionId) {
+    this(sessionId, /* service= */ "");
+  }
+
+  /** Creates a tracker at epoch 0, which has no formats. */
+  public EpochTracker(long sessionId, String service) {
+    this.serviceId = service.hashCode();
     this.sessionId = sessionId;
     this.current = createEpoch(FleetState.getDefaultInstance());
   }
@@ -122,6 +128,7 @@ public final class EpochTracker {
         RequestHeader.newBuilder()
             .setEpoch(state.getEpoch())
             .setSessionId(sessionId)
+            .setServiceId(serviceId)
             .setClusterId(state.getCluster().getId())
             .build();
     return new Epoch(new Attempt(state, header), new ReferenceCount());

@@ -157,6 +157,7 @@ public final class OperationRunner {
       try {
         return operation.run(epoch.attempt());
       } catch (PhasegateException e) {
+        reportUnsupportedFence(e.getFailure());
         if ((e.getCode() != ErrorCode.STALE_EPOCH && e.getCode() != ErrorCode.LAGGING)
             || !retryPolicy.recordFenceRefusal()) {
           throw e;
@@ -170,6 +171,13 @@ public final class OperationRunner {
       } else if (getState().getEpoch() == epoch.attempt().state().getEpoch()) {
         LockSupport.parkNanos(RetryPolicy.UNCHANGED_STATE_BACKOFF.toNanos());
       }
+    }
+  }
+
+  /** Makes the session unready in a coordinator outage too. */
+  private void reportUnsupportedFence(Failure failure) {
+    if (failure.getClusterVersion() != 0 && failure.hasFence()) {
+      fenceHandler.handleFence(failure.getFence());
     }
   }
 
@@ -363,6 +371,7 @@ public final class OperationRunner {
 
     private void handleFailure(Attempt attempt, PhasegateException failure) {
       outcomeUnknown |= failure.isOutcomeUnknown();
+      reportUnsupportedFence(failure.getFailure());
       if (failure.getCode() == ErrorCode.STALE_EPOCH
           || failure.getCode() == ErrorCode.STALE_REPLICA_MAP) {
         handleFenceRefusal(attempt, failure);

@@ -37,6 +37,7 @@ public final class RetryPolicy {
   private long startNanos;
   private int fenceRefusalCount;
   private int conflictCount;
+  private long maxAddedBackoffNanos = Long.MAX_VALUE;
 
   /** Creates a policy whose timeout starts now. */
   public RetryPolicy(Environment environment) {
@@ -46,6 +47,12 @@ public final class RetryPolicy {
   RetryPolicy(Environment environment, long startNanos) {
     this.environment = environment;
     this.startNanos = startNanos;
+  }
+
+  /** Limits the backoff while a cache is unavailable. */
+  public RetryPolicy limitBackoff(Duration maxBackoff) {
+    maxAddedBackoffNanos = maxBackoff.minus(MIN_UNAVAILABILITY_BACKOFF).toNanos();
+    return this;
   }
 
   /** Counts a fence refusal, and returns whether another attempt is allowed. */
@@ -92,7 +99,8 @@ public final class RetryPolicy {
     // OVERLOADED too: a replica also sheds the backlog of a switch, which must cause no error (P8).
     return failure.isRetryable() && elapsedNanos < UNAVAILABILITY_TIMEOUT.toNanos()
         ? Optional.of(
-            MIN_UNAVAILABILITY_BACKOFF.plusNanos(elapsedNanos / UNAVAILABILITY_BACKOFF_DIVISOR))
+            MIN_UNAVAILABILITY_BACKOFF.plusNanos(
+                Math.min(maxAddedBackoffNanos, elapsedNanos / UNAVAILABILITY_BACKOFF_DIVISOR)))
         : Optional.empty();
   }
 }

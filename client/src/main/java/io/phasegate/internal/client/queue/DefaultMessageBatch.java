@@ -22,7 +22,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Allocates its message IDs once, so that the store deduplicates every later send. */
+/**
+ * Keeps its message IDs once a request may have stored them, so that the store deduplicates every
+ * later send.
+ */
 final class DefaultMessageBatch<T> extends MessageBatch<T> {
   private final DefaultQueue<T> queue;
   private final OperationRunner runner;
@@ -36,6 +39,9 @@ final class DefaultMessageBatch<T> extends MessageBatch<T> {
 
   /** The sends that are in progress or were not refused. */
   private final AtomicInteger unrefusedSendCount = new AtomicInteger();
+
+  /** The same for the requests of all sends. */
+  private int unrefusedRequestCount;
 
   DefaultMessageBatch(
       DefaultQueue<T> queue,
@@ -111,7 +117,20 @@ final class DefaultMessageBatch<T> extends MessageBatch<T> {
     QueueRules.checkRange("messageCount", values.size(), 1, QueueRules.MAX_ENQUEUE_COUNT);
     List<Envelope> envelopes =
         values.stream().map(value -> queue.encodeValue(attempt, value)).toList();
-    return allocateIdsOnce(attempt)
+    return sendRequest(attempt, envelopes)
+        .exceptionallyCompose(
+            error ->
+                discardUnknownProducer(PhasegateException.from(error))
+                    ? sendRequest(attempt, envelopes)
+                    : CompletableFuture.failedFuture(error))
+        .thenApply(
+            unused ->
+                new WriteResult.Acknowledged(
+                    0, attempt.state().getEpoch(), envelopes.get(0).getVersion()));
+  }
+
+  private CompletableFuture<Void> sendRequest(Attempt attempt, List<Envelope> envelopes) {
+    return beginRequest(attempt)
         .thenCompose(
             range -> {
               ids = range;
@@ -125,13 +144,38 @@ final class DefaultMessageBatch<T> extends MessageBatch<T> {
                       .setDelayMillis(delayMillis)
                       .build());
             })
-        .thenApply(
-            unused ->
-                new WriteResult.Acknowledged(
-                    0, attempt.state().getEpoch(), envelopes.get(0).getVersion()));
+        .whenComplete(
+            (response, error) -> {
+              if (error != null && !PhasegateException.from(error).isOutcomeUnknown()) {
+                recordRefusedRequest();
+              }
+            })
+        .thenAccept(response -> {});
   }
 
-  private synchronized CompletableFuture<IdRange> allocateIdsOnce(Attempt attempt) {
+  private synchronized void recordRefusedRequest() {
+    unrefusedRequestCount--;
+  }
+
+  /**
+   * Discards the message IDs, and returns true, if a restored shard does not know their producer
+   * and no request can have stored them.
+   */
+  private synchronized boolean discardUnknownProducer(PhasegateException failure) {
+    IdRange range = ids;
+    if (failure.getCode() != ErrorCode.HISTORY_EXPIRED
+        || unrefusedRequestCount > 0
+        || range == null) {
+      return false;
+    }
+    allocator.abandonShard(range.shard());
+    allocation = null;
+    return true;
+  }
+
+  /** Counts a request, and returns its message IDs. */
+  private synchronized CompletableFuture<IdRange> beginRequest(Attempt attempt) {
+    unrefusedRequestCount++;
     if (allocation == null || allocation.isCompletedExceptionally()) {
       allocation = allocator.allocateIds(attempt.header(), values.size());
     }

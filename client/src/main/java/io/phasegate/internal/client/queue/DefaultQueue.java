@@ -76,8 +76,7 @@ final class DefaultQueue<T> extends Queue<T> {
                     Generations.getGeneration(client.getRunner().getState().getEpoch());
                 return transaction.addMessage(
                     message::encodeMessage,
-                    sequence ->
-                        relay.relayFollowUp(generation, /* writerId= */ 0, sequence, message));
+                    position -> relay.relayFollowUp(generation, position, message));
               } catch (PhasegateException e) {
                 return WriteResult.fromError(e);
               }

@@ -43,7 +43,7 @@ final class DefaultQueueConsumer extends QueueConsumer {
           IntStream.iterate(firstShard, shard -> shard < shardCount, shard -> shard + pollerCount)
               .mapToObj(queue::getPartition)
               .toList();
-      new PartitionPoller(client.getRunner(), client.getStore(), partitions, permits, receiver)
+      new PartitionPoller(client.getRunner(), client.getWaits(), partitions, permits, receiver)
           .visitNextPartition();
     }
     DefaultQueueConsumer consumer = new DefaultQueueConsumer(permits);

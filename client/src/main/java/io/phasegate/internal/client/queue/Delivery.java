@@ -37,6 +37,8 @@ import java.util.stream.IntStream;
  * that it recorded in advance, or else all shards.
  */
 final class Delivery {
+  private static final int MAX_SHARED_CRASH_COUNT = 5;
+
   private final QueueClient client;
   private final QueuePartition partition;
   private final ReceivedMessage received;
@@ -125,8 +127,16 @@ final class Delivery {
     return getAttemptCount() >= options.maxAttempts();
   }
 
-  boolean isSuspect() {
-    return QueueRules.isSuspect(message, options.maxAttempts());
+  /**
+   * Deployments and restarts also end deliveries, and isolation pauses the whole session. So a
+   * suspect is isolated only once it has lost many of its attempts, or if a crash would end the
+   * last attempt of any message of the session.
+   */
+  boolean needsIsolation(boolean sessionHasLastAttempt) {
+    int lostDeliveryCount = message.getUnsettledDeliveryCount() - 1;
+    return QueueRules.isSuspect(message, options.maxAttempts())
+        && (sessionHasLastAttempt
+            || lostDeliveryCount >= Math.min(MAX_SHARED_CRASH_COUNT, options.maxAttempts() / 2));
   }
 
   /** Completes when {@link #getCommittedSteps} has all the steps of earlier deliveries. */

@@ -10,6 +10,7 @@ import io.phasegate.internal.client.operation.OperationType;
 import io.phasegate.internal.client.operation.RetryPolicy;
 import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.internal.runtime.Futures;
+import io.phasegate.internal.spi.OutboxPosition;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
@@ -203,15 +204,16 @@ final class HandlerStep<R> {
 
   private CompletableFuture<Void> relayFollowUps(
       DefaultTransaction transaction, CommitResponse response) {
+    OutboxPosition firstPosition =
+        new OutboxPosition(response.getOutboxWriterId(), response.getFirstOutboxSequence());
     List<CompletableFuture<?>> relays = new ArrayList<>();
-    for (FollowUp<?> followUp : transaction.getFollowUps()) {
-      relays.add(
-          new OutboxRelay(runner, client.getStores(), shard)
-              .relayFollowUp(
-                  delivery.getGeneration(),
-                  response.getOutboxWriterId(),
-                  response.getFirstOutboxSequence() + relays.size(),
-                  followUp));
+    if (firstPosition.needsRelay()) {
+      for (FollowUp<?> followUp : transaction.getFollowUps()) {
+        relays.add(
+            new OutboxRelay(runner, client.getStores(), shard)
+                .relayFollowUp(
+                    delivery.getGeneration(), firstPosition.plus(relays.size()), followUp));
+      }
     }
     return runner.completeOnApplicationThread(Futures.whenAllComplete(relays));
   }

@@ -111,10 +111,16 @@ final class MessageReceiver<T> {
             options.visibilityTimeout(),
             batch -> settlements.addSettlements(partition, batch));
     int generation = permits.recordHandlerStarts(deliveries.size());
+    deliveries.stream()
+        .filter(Delivery::isLastAttempt)
+        .forEach(delivery -> isolation.recordLastAttemptStart());
     for (Delivery delivery : deliveries) {
       startDelivery(delivery)
           .thenAccept(
               settlement -> {
+                if (delivery.isLastAttempt()) {
+                  isolation.recordLastAttemptEnd();
+                }
                 permits.recordHandlerEnd(generation);
                 renewal.removeDelivery(delivery);
                 group.addSettlement(settlement);
@@ -123,14 +129,17 @@ final class MessageReceiver<T> {
   }
 
   private CompletableFuture<Settlement> startDelivery(Delivery delivery) {
-    if (!delivery.isSuspect() && !isolation.getStartDelay().hasEnded()) {
+    if (delivery.needsIsolation(isolation.hasLastAttempt())) {
+      return startSuspect(delivery);
+    }
+    if (!isolation.getStartDelay().hasEnded()) {
       return isolation.getStartDelay().waitForEnd().thenCompose(unused -> startDelivery(delivery));
     }
-    if (!delivery.isSuspect() && permits.isPaused()) {
+    if (permits.isPaused()) {
       // Its receive began before the pause.
       return CompletableFuture.completedFuture(postponeMessage(delivery));
     }
-    return delivery.isSuspect() ? startSuspect(delivery) : handleDelivery(delivery);
+    return handleDelivery(delivery);
   }
 
   /**

@@ -7,6 +7,7 @@ import io.phasegate.internal.client.operation.Attempt;
 import io.phasegate.internal.client.operation.Operation;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.spi.ExemptMessages;
+import io.phasegate.internal.spi.OutboxPosition;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
@@ -79,10 +80,13 @@ public final class OutboxRelay {
    * relays each entry that remains in the outbox.
    */
   CompletableFuture<?> relayFollowUp(
-      long generation, long writerId, long sequence, FollowUp<?> followUp) {
+      long generation, OutboxPosition position, FollowUp<?> followUp) {
+    long sequence = position.sequence();
     return runInGeneration(
             generation,
-            attempt -> enqueueEntry(attempt, writerId, sequence, followUp.encodeMessage(attempt)))
+            attempt ->
+                enqueueEntry(
+                    attempt, position.writerId(), sequence, followUp.encodeMessage(attempt)))
         .thenCompose(
             unused ->
                 runInGeneration(

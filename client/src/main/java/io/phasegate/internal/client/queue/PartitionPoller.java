@@ -2,7 +2,6 @@ package io.phasegate.internal.client.queue;
 
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.QueueRules;
-import io.phasegate.core.store.QueueStore;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.protocol.AwaitMessagesRequest;
 import io.phasegate.protocol.AwaitMessagesResponse;
@@ -29,7 +28,7 @@ final class PartitionPoller {
 
   private final OperationRunner runner;
   private final Environment environment;
-  private final QueueStore store;
+  private final MessageWaits waits;
   private final List<QueuePartition> partitions;
   private final Permits permits;
   private final MessageReceiver<?> receiver;
@@ -43,13 +42,13 @@ final class PartitionPoller {
 
   PartitionPoller(
       OperationRunner runner,
-      QueueStore store,
+      MessageWaits waits,
       List<QueuePartition> partitions,
       Permits permits,
       MessageReceiver<?> receiver) {
     this.runner = runner;
     this.environment = runner.getEnvironment();
-    this.store = store;
+    this.waits = waits;
     this.partitions = partitions;
     this.permits = permits;
     this.receiver = receiver;
@@ -105,7 +104,7 @@ final class PartitionPoller {
 
   private CompletableFuture<AwaitMessagesResponse> sendAwait(
       int partitionIndex, int timeoutMillis) {
-    return store.awaitMessages(
+    return waits.awaitMessages(
         AwaitMessagesRequest.newBuilder()
             .setPartition(partitions.get(partitionIndex))
             .setTimeoutMillis(timeoutMillis)

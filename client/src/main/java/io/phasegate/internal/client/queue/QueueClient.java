@@ -36,6 +36,7 @@ public final class QueueClient {
   private final RowLocks rowLocks;
   private final SuspectIsolation suspectIsolation;
   private final Stores stores;
+  private final MessageWaits waits;
   private final JoinedTransactions transactions;
   private final Supplier<RowCommitter> committer;
   private final Consumer<Format<?>> formatCheck;
@@ -51,6 +52,7 @@ public final class QueueClient {
   public QueueClient(
       OperationRunner runner,
       Stores stores,
+      MessageWaits waits,
       Supplier<RowCommitter> committer,
       Consumer<Format<?>> formatCheck,
       JoinedTransactions transactions) {
@@ -63,6 +65,7 @@ public final class QueueClient {
     this.suspectIsolation = new SuspectIsolation(runner.getEnvironment());
     this.rowLocks = new RowLocks(runner.getEnvironment());
     this.stores = stores;
+    this.waits = waits;
     this.committer = committer;
     this.formatCheck = formatCheck;
   }
@@ -113,6 +116,10 @@ public final class QueueClient {
 
   QueueStore getStore() {
     return stores.getQueue();
+  }
+
+  MessageWaits getWaits() {
+    return waits;
   }
 
   RowCommitter getCommitter() {

@@ -9,24 +9,30 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a suspect message without the other messages of its session, so that a crash that it causes
- * costs them no attempt. A session isolates one suspect at a time, so a healthy message, which two
- * crashes make a suspect too, never again runs beside the suspect that caused them. Thread-safe.
+ * costs them no attempt. A session isolates one suspect at a time, so a healthy message, which the
+ * same crashes make a suspect too, never again runs beside the suspect that caused them. After each
+ * pause the consumers run for as long as it lasted, so many suspects take at most half of their
+ * time. Thread-safe.
  */
 final class SuspectIsolation {
   private final Environment environment;
   private final StartDelay startDelay;
   private final List<Permits> consumers = new CopyOnWriteArrayList<>();
   private final AtomicReference<@Nullable Pause> currentPause = new AtomicReference<>();
+  private final AtomicInteger lastAttemptCount = new AtomicInteger();
+  private volatile long nextPauseNanos;
 
   SuspectIsolation(Environment environment) {
     this.environment = environment;
     this.startDelay = new StartDelay(environment);
+    this.nextPauseNanos = environment.getMonotonicNanos();
   }
 
   /** A message that is no suspect must wait for its end, and then check for a pause. */
@@ -47,8 +53,22 @@ final class SuspectIsolation {
     consumers.remove(permits);
   }
 
+  void recordLastAttemptStart() {
+    lastAttemptCount.incrementAndGet();
+  }
+
+  void recordLastAttemptEnd() {
+    lastAttemptCount.decrementAndGet();
+  }
+
+  /** Returns whether a crash could make a message of the session a dead letter. */
+  boolean hasLastAttempt() {
+    return lastAttemptCount.get() > 0;
+  }
+
   /**
-   * Returns empty, without running {@code handling}, while the session isolates another suspect.
+   * Returns empty, without running {@code handling}, while the session isolates another suspect, or
+   * has just done so.
    *
    * @param owner the consumer of which the suspect holds a permit
    * @param maxPause bounds the wait for the running handlers, and then the time for which the
@@ -62,7 +82,7 @@ final class SuspectIsolation {
       boolean isLastAttempt,
       Supplier<CompletableFuture<R>> handling) {
     Pause pause = new Pause();
-    if (!currentPause.compareAndSet(null, pause)) {
+    if (pause.startNanos - nextPauseNanos < 0 || !currentPause.compareAndSet(null, pause)) {
       return Optional.empty();
     }
     CompletableFuture<Void> drained =
@@ -88,23 +108,24 @@ final class SuspectIsolation {
                       maxPause,
                       () -> {
                         pause.markHandlersOverdue();
+                        pause.resumeConsumers();
                         if (!isLastAttempt) {
                           currentPause.compareAndSet(pause, null);
                         }
-                        pause.resumeConsumers();
                       });
               return handling
                   .get()
                   .whenComplete(
                       (result, error) -> {
                         runTimeout.cancel();
-                        currentPause.compareAndSet(pause, null);
                         pause.resumeConsumers();
+                        currentPause.compareAndSet(pause, null);
                       });
             }));
   }
 
-  private static final class Pause {
+  private final class Pause {
+    private final long startNanos = environment.getMonotonicNanos();
     private final Map<Permits, CompletableFuture<Void>> drains = new LinkedHashMap<>();
     private boolean resumed;
 
@@ -121,6 +142,10 @@ final class SuspectIsolation {
 
     void resumeConsumers() {
       synchronized (this) {
+        if (!resumed) {
+          long nowNanos = environment.getMonotonicNanos();
+          nextPauseNanos = nowNanos + (nowNanos - startNanos);
+        }
         resumed = true;
       }
       // No consumer is added any more, and a grant runs its receive outside the lock.

@@ -15,19 +15,22 @@ import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A connection whose statements name the build's versions, and whose commits pass the fence. */
 public final class FencedConnection extends JdbcProxy<Connection> {
+  private static final String NO_ACTIVE_TRANSACTION = "25P01";
+
   final SqlSession session;
   final ColumnCheck columnCheck;
   private final OperationRunner runner;
   private final RowCommitter committer;
   private SqlTransaction transaction;
   private boolean hasEndedTransaction;
+
+  /** A BEGIN statement has taken the delegate out of the application's autocommit mode. */
+  private boolean isAutoCommitSuspended;
 
   private FencedConnection(
       Connection delegate, SqlSession session, OperationRunner runner, RowCommitter committer) {
@@ -105,11 +108,20 @@ public final class FencedConnection extends JdbcProxy<Connection> {
         // The driver's own interfaces run it.
         getTransaction().recordStatement(tagged.properties());
       }
+      case "getAutoCommit" -> {
+        return isAutoCommitSuspended || delegate.getAutoCommit();
+      }
       case "commit" -> {
+        checkNotSuspended(method);
         hasEndedTransaction = true;
         commitTransaction();
       }
       case "setAutoCommit" -> {
+        if (isAutoCommitSuspended) {
+          // As in the driver, the transaction continues in either mode.
+          isAutoCommitSuspended = (boolean) arguments[0];
+          return null;
+        }
         hasEndedTransaction = false;
         if ((boolean) arguments[0]) {
           commitTransaction();
@@ -126,42 +138,81 @@ public final class FencedConnection extends JdbcProxy<Connection> {
           getTransaction().discardMessagesAfter((Savepoint) arguments[0]);
           return null;
         }
+        checkNotSuspended(method);
         hasEndedTransaction = true;
         transaction.markEnded();
       }
-      case "close", "abort" -> transaction.markEnded();
+      case "close" -> {
+        transaction.markEnded();
+        if (isAutoCommitSuspended && !delegate.isClosed()) {
+          try (Connection closed = delegate) {
+            closed.rollback();
+            resumeAutoCommit();
+          }
+        }
+      }
+      case "abort" -> transaction.markEnded();
       default -> {}
     }
     return callDelegate(method, arguments);
   }
 
+  private void checkNotSuspended(Method method) throws SQLException {
+    if (isAutoCommitSuspended) {
+      throw new SQLException(
+          "method="
+              + method.getName()
+              + " is refused in autocommit mode; end the transaction of BEGIN with a statement",
+          NO_ACTIVE_TRANSACTION);
+    }
+  }
+
+  /** Makes the statements that follow a BEGIN in autocommit mode part of its transaction. */
+  void suspendAutoCommit() throws SQLException {
+    delegate.setAutoCommit(false);
+    isAutoCommitSuspended = true;
+  }
+
+  /** Returns whether the transaction of a BEGIN has ended, and autocommit mode is back. */
+  boolean resumeAutoCommit() throws SQLException {
+    if (!isAutoCommitSuspended
+        || delegate.isClosed()
+        || session.getTransactionState() != SqlSession.TransactionState.IDLE) {
+      return false;
+    }
+    isAutoCommitSuspended = false;
+    transaction.markEnded();
+    delegate.setAutoCommit(true);
+    return true;
+  }
+
   private Statement createStatement(Method method, Object[] arguments) throws SQLException {
     Attempt admitted = getAdmittedAttempt();
-    RequestHeader header = admitted.header();
     boolean hasStableTypes = session.adoptColumnTypes(admitted.state());
-    Set<SqlSession.Property> properties = Set.of();
-    RequestHeader commentHeader = delegate.getAutoCommit() ? header : null;
-    if (arguments.length > 0 && arguments[0] instanceof String sql) {
-      TaggedSql tagged = session.tagStatements(sql, commentHeader);
-      arguments[0] = tagged.text();
-      properties = tagged.properties();
-    }
-    Statement statement = (Statement) requireNonNull(callDelegate(method, arguments));
-    // For RETURN_GENERATED_KEYS, the driver appends RETURNING *.
-    if (!hasStableTypes
-        || properties.contains(SqlSession.Property.SELECTS_ALL_COLUMNS)
-        || (arguments.length == 2
-            && Objects.equals(arguments[1], Statement.RETURN_GENERATED_KEYS))) {
-      session.disableServerPreparation(statement);
-    }
+    RequestHeader commentHeader = delegate.getAutoCommit() ? admitted.header() : null;
+    Preparation preparation =
+        arguments.length > 0 && arguments[0] instanceof String
+            ? new Preparation(this, method, arguments, commentHeader, hasStableTypes)
+            : null;
     return new FencedStatement(
             method.getReturnType().asSubclass(Statement.class),
-            statement,
+            preparation == null
+                ? createPlainStatement(method, arguments, hasStableTypes)
+                : preparation.prepareStatement(),
             this,
-            properties,
+            preparation,
             commentHeader,
             admitted.state().getWideningEpoch())
         .proxy;
+  }
+
+  private Statement createPlainStatement(Method method, Object[] arguments, boolean hasStableTypes)
+      throws SQLException {
+    Statement statement = (Statement) requireNonNull(callDelegate(method, arguments));
+    if (!hasStableTypes) {
+      session.disableServerPreparation(statement);
+    }
+    return statement;
   }
 
   /** Leaves no transaction open, so the delegate's own commit then sends nothing. */

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 abstract class JdbcProxy<T> implements InvocationHandler {
   private static final Object[] NO_ARGUMENTS = {};
 
-  final T delegate;
+  /** A statement replaces it, and another thread can cancel that statement. */
+  volatile T delegate;
+
   final T proxy;
 
   JdbcProxy(Class<? extends T> type, T delegate) {
@@ -48,8 +50,13 @@ abstract class JdbcProxy<T> implements InvocationHandler {
   }
 
   final @Nullable Object callDelegate(Method method, Object[] arguments) throws SQLException {
+    return callMethod(delegate, method, arguments);
+  }
+
+  static @Nullable Object callMethod(Object target, Method method, Object[] arguments)
+      throws SQLException {
     try {
-      return method.invoke(delegate, arguments);
+      return method.invoke(target, arguments);
     } catch (ReflectiveOperationException e) {
       if (e.getCause() instanceof SQLException cause) {
         throw cause;

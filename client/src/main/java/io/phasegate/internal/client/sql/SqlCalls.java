@@ -4,12 +4,13 @@ import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.RowMutation;
 import io.phasegate.core.format.Format;
 import io.phasegate.internal.client.operation.Attempt;
+import io.phasegate.internal.spi.OutboxPosition;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.OutboxMessage;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /** The library's calls that run on a connection of the calling thread. Each blocks. */
 public interface SqlCalls {
@@ -34,5 +35,5 @@ public interface SqlCalls {
    *
    * @param relay receives the message's outbox sequence after the commit, and must not block
    */
-  WriteResult addMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay);
+  WriteResult addMessage(Function<Attempt, OutboxMessage> encoder, Consumer<OutboxPosition> relay);
 }

@@ -15,6 +15,7 @@ import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.operation.OperationType;
 import io.phasegate.internal.client.table.RowCommitter;
 import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.spi.OutboxPosition;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.ChangedRows;
 import io.phasegate.protocol.CommitResponse;
@@ -46,7 +47,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,8 @@ public final class SqlTransaction implements SqlCalls {
 
   private static final int MAX_INVALIDATION_KEY_COUNT = 1_000;
 
-  private record PendingMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay) {}
+  private record PendingMessage(
+      Function<Attempt, OutboxMessage> encoder, Consumer<OutboxPosition> relay) {}
 
   private record RowId(Format<?> format, String key) {}
 
@@ -173,7 +174,8 @@ public final class SqlTransaction implements SqlCalls {
   }
 
   @Override
-  public WriteResult addMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay) {
+  public WriteResult addMessage(
+      Function<Attempt, OutboxMessage> encoder, Consumer<OutboxPosition> relay) {
     return runner.runBlocking(
         attempt -> {
           Envelope envelope = encoder.apply(attempt).getEnvelope();
@@ -263,8 +265,10 @@ public final class SqlTransaction implements SqlCalls {
             .recordLatency(
                 OperationType.SQL_COMMIT, runner.getEnvironment().getMonotonicNanos() - startNanos);
       }
-      for (int index = 0; index < messages.size(); index++) {
-        messages.get(index).relay().accept(commit.firstOutboxSequence() + index);
+      OutboxPosition firstPosition =
+          new OutboxPosition(commit.outboxWriterId(), commit.firstOutboxSequence());
+      for (int index = 0; firstPosition.needsRelay() && index < messages.size(); index++) {
+        messages.get(index).relay().accept(firstPosition.plus(index));
       }
     }
     markEnded();

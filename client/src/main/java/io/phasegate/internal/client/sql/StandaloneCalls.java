@@ -5,14 +5,15 @@ import io.phasegate.client.table.RowMutation;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.SqlSession.TransactionState;
 import io.phasegate.internal.client.operation.Attempt;
+import io.phasegate.internal.spi.OutboxPosition;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.OutboxMessage;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +47,8 @@ final class StandaloneCalls implements SqlCalls {
   }
 
   @Override
-  public WriteResult addMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay) {
+  public WriteResult addMessage(
+      Function<Attempt, OutboxMessage> encoder, Consumer<OutboxPosition> relay) {
     return runWrite(transaction -> transaction.addMessage(encoder, relay));
   }
 

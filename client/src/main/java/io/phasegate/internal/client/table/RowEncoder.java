@@ -61,7 +61,7 @@ record RowEncoder(
       if (action.readsValue()
           || conflictCount > 0
           || mutation.getFormat().isReadRequired(getState())) {
-        return readAndMergeRow(write, action);
+        return readAndMergeRow(write, action, conflictCount);
       }
       replaceRow(write, action);
     }
@@ -69,10 +69,12 @@ record RowEncoder(
   }
 
   private CompletableFuture<RowWrite.Builder> readAndMergeRow(
-      RowWrite.Builder write, RowAction.Write action) {
+      RowWrite.Builder write, RowAction.Write action, int conflictCount) {
     GetRowRequest request =
         createReadRequest(attempt, mutation.getFormat(), mutation.getKey()).toBuilder()
             .setSharedReservation(!action.readsValue())
+            // A put that was too slow for the short reservation must not lose its row again.
+            .setLongReservation(!action.readsValue() && conflictCount > 0)
             .build();
     // A write on a known revision would only give the other writers time to replace that revision.
     boolean reserves = reservable && !write.hasExpectedRevision();
@@ -129,7 +131,10 @@ record RowEncoder(
         write.setEquivalentDigest(computeDigest(row.getEnvelope()));
       }
     }
-    return write.setPut(encoded).setExpectedRevision(row.getRevision());
+    return write
+        .setPut(encoded)
+        .setExpectedRevision(row.getRevision())
+        .setPredictedDigest(row.getPredictedDigest());
   }
 
   /** Returns no bytes, which match no row, if a converter fails on {@code record}. */

@@ -8,14 +8,19 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.internal.protocol.QuarantinedRecord;
+import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -51,11 +56,58 @@ class ConverterPoolTest {
               throw new OutOfMemoryError("Java heap space");
             });
 
-    assertThat(batch.convertRemaining()).isTrue();
+    assertThat(batch.convertRemaining(() -> true)).isTrue();
 
     assertThatThrownBy(batch.getCompletion()::join)
         .hasMessageContaining("OVERLOADED")
         .hasMessageContaining("Java heap space");
+  }
+
+  @Test
+  void convertsEachRecordOnceIfTheBatchLeavesItsThread() {
+    List<ScannedRecord> records =
+        IntStream.range(0, 100).mapToObj(index -> createRecord("key-" + index)).toList();
+    BatchConversion batch = new BatchConversion(ScannedRecord::getEnvelope, records);
+
+    batch.convertRemaining(() -> false);
+    assertThat(batch.getCompletion()).isNotDone();
+    batch.convertRemaining(() -> true);
+
+    assertThat(batch.getCompletion().join().records())
+        .extracting(ConvertedRecord::getLocator)
+        .isEqualTo(records.stream().map(ScannedRecord::getLocator).toList());
+  }
+
+  @Test
+  void callsListenersInOrderAsTheQueueEmpties() {
+    Simulation simulation = new Simulation(1);
+    SimulatedProcess process = simulation.startProcess("worker");
+    List<String> events = new ArrayList<>();
+    try (WorkerPool executor = process.createWorkerPool("test", 1);
+        ConverterPool pool = new ConverterPool(process, executor, 1)) {
+      for (String name : List.of("running", "queued", "last")) {
+        pool.convertBatch(
+                new BatchConversion(ScannedRecord::getEnvelope, List.of(createRecord(name))))
+            .thenRun(() -> events.add(name));
+      }
+
+      assertThat(pool.checkQueueSpace(() -> events.add("first listener"))).isFalse();
+      assertThat(pool.checkQueueSpace(() -> events.add("second listener"))).isFalse();
+      simulation.runFor(Duration.ofSeconds(1));
+
+      assertThat(events)
+          .hasSize(5)
+          .containsSubsequence("queued", "first listener", "second listener");
+      assertThat(pool.checkQueueSpace(() -> {})).isTrue();
+    }
+  }
+
+  @Test
+  void addsThreadsForALowProcessorShareUpToOneForEachProcessor() {
+    assertThat(ConverterPool.computeThreadLimit(4, 0.95, 32)).isEqualTo(4);
+    assertThat(ConverterPool.computeThreadLimit(4, 0.5, 32)).isEqualTo(8);
+    assertThat(ConverterPool.computeThreadLimit(20, 0.5, 32)).isEqualTo(32);
+    assertThat(ConverterPool.computeThreadLimit(4, 0.5, 2)).isEqualTo(4);
   }
 
   @Test
@@ -81,8 +133,7 @@ class ConverterPoolTest {
     FormatState state =
         FormatState.newBuilder().addAllLiveVersions(List.of(1, 2)).setWriteVersion(2).build();
     return new BatchConversion(
-        format,
-        state,
+        record -> format.convert(record.getEnvelope(), state),
         Stream.of("first", "faulty", "last").map(ConverterPoolTest::createRecord).toList());
   }
 

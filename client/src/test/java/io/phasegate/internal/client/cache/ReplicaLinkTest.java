@@ -6,14 +6,17 @@ import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.simulator.Simulation;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaLinkTest {
@@ -24,7 +27,8 @@ class ReplicaLinkTest {
           Proxy.newProxyInstance(
               getClass().getClassLoader(),
               new Class<?>[] {CacheStore.class},
-              (proxy, method, arguments) -> receiveBatch((EntryBatch) arguments[0]));
+              (proxy, method, arguments) ->
+                  receiveBatch(EntryBatch.parseFrom((byte[]) arguments[1])));
   private final Simulation simulation = new Simulation(1);
   private final ReplicaLink link = new ReplicaLink(simulation.startProcess("client"), store, 0);
 
@@ -65,10 +69,10 @@ class ReplicaLinkTest {
   }
 
   private void sendBatch(EntryCommand.Kind... kinds) {
-    EntryBatch.Builder batch = EntryBatch.newBuilder();
-    for (EntryCommand.Kind kind : kinds) {
-      batch.addCommands(EntryCommand.newBuilder().setKind(kind));
-    }
+    List<EncodedCommand> batch =
+        Stream.of(kinds)
+            .map(kind -> EncodedCommand.of(EntryCommand.newBuilder().setKind(kind).build()))
+            .toList();
     link.sendBatch(batch, response -> {}, failure -> {});
   }
 
@@ -76,7 +80,12 @@ class ReplicaLinkTest {
     receivedCommands.addAll(batch.getCommandsList());
     CompletableFuture<EntryBatchResponse> response = new CompletableFuture<>();
     backlog.add(response);
-    return response;
+    return response.thenApply(
+        empty ->
+            empty.toBuilder()
+                .addAllReplies(
+                    Collections.nCopies(batch.getCommandsCount(), EntryReply.getDefaultInstance()))
+                .build());
   }
 
   private void answerOldestBatch() {

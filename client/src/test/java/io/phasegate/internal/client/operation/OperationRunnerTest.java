@@ -9,6 +9,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.store.FenceRules;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
@@ -64,6 +65,22 @@ class OperationRunnerTest {
     oldAttempt.complete("done");
 
     assertThat(adopted).isCompleted();
+  }
+
+  @Test
+  void passesFenceWithUnsupportedClusterVersionToSession() {
+    FleetState fence = createState(5).toBuilder().setClusterVersion(Integer.MAX_VALUE).build();
+
+    CompletableFuture<String> result =
+        runner.run(
+            attempt -> {
+              ClusterVersions.checkStoredFence(fence);
+              return CompletableFuture.completedFuture("written");
+            });
+
+    assertThatThrownBy(() -> simulation.awaitResult(result)).hasMessageContaining("NOT_ADMITTED");
+    // This test's fence handler adopts every fence.
+    assertThat(epochs.getState()).isEqualTo(fence);
   }
 
   @Test

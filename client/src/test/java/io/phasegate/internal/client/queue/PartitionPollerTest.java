@@ -6,7 +6,6 @@ import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
-import io.phasegate.core.store.QueueStore;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.protocol.AwaitMessagesRequest;
 import io.phasegate.protocol.AwaitMessagesResponse;
@@ -14,7 +13,6 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,23 +46,18 @@ class PartitionPollerTest {
 
   private void startPoller() {
     OperationRunner runner = OperationRunner.createWithoutSession(process);
-    QueueStore store =
-        (QueueStore)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {QueueStore.class},
-                (proxy, method, arguments) -> awaitMessages((AwaitMessagesRequest) arguments[0]));
     Permits permits = new Permits(1, 1);
     MessageReceiver<String> receiver =
         new MessageReceiver<>(
-            new QueueClient(runner, null, null, null, null),
+            new QueueClient(runner, null, null, null, null, null),
             Format.define("job", 1, JsonCodec.of(String.class)),
             ConsumerOptions.DEFAULT.withErrorListener(failure -> {}),
             permits,
             message -> CompletableFuture.allOf());
     List<QueuePartition> partitions =
         Stream.of(0, 1).map(shard -> QueuePartition.newBuilder().setShard(shard).build()).toList();
-    new PartitionPoller(runner, store, partitions, permits, receiver).visitNextPartition();
+    new PartitionPoller(runner, this::awaitMessages, partitions, permits, receiver)
+        .visitNextPartition();
   }
 
   private CompletableFuture<AwaitMessagesResponse> awaitMessages(AwaitMessagesRequest request) {

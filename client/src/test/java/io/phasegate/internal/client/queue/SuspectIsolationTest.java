@@ -62,6 +62,27 @@ class SuspectIsolationTest {
         .isEmpty();
   }
 
+  @Test
+  void runsConsumersForDurationOfPauseBeforeNextPause() {
+    startHandler(first);
+    CompletableFuture<String> handling = new CompletableFuture<>();
+    isolation.tryRunAlone(first, MAX_PAUSE, /* isLastAttempt= */ false, () -> handling);
+    simulation.runFor(Duration.ofSeconds(2));
+    handling.complete("handled");
+    startHandler(second);
+
+    simulation.runFor(Duration.ofMillis(1_900));
+    assertThat(
+            isolation.tryRunAlone(
+                second, MAX_PAUSE, /* isLastAttempt= */ false, CompletableFuture::new))
+        .isEmpty();
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(
+            isolation.tryRunAlone(
+                second, MAX_PAUSE, /* isLastAttempt= */ false, CompletableFuture::new))
+        .isPresent();
+  }
+
   private Permits addConsumer() {
     Permits permits = new Permits(4, 1);
     isolation.addConsumer(permits);

@@ -1,11 +1,13 @@
 package io.phasegate.marketplace.change;
 
+import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.marketplace.Formats;
 import io.phasegate.marketplace.v2.ListingV2;
 import io.phasegate.marketplace.v2.LoginV2;
 import io.phasegate.marketplace.v2.OrderV2;
 import io.phasegate.marketplace.v3.ListingV3;
+import io.phasegate.marketplace.v3.LoginV3;
 import io.phasegate.marketplace.v3.OrderV3;
 
 /**
@@ -26,6 +28,22 @@ public final class V2ToV3 {
             .addVersion(
                 3, JsonCodec.of(OrderV3.class), V2ToV3::upgradeOrder, V2ToV3::downgradeOrder),
         new Formats.Types<>(ListingV3.class, LoginV2.class, OrderV3.class));
+  }
+
+  /** Adds version 3 of the login, which only some scenarios change. */
+  public static Format<LoginV3> addLoginVersion(Format<LoginV2> old) {
+    return old.addVersion(
+        3, JsonCodec.of(LoginV3.class), V2ToV3::upgradeLogin, V2ToV3::downgradeLogin);
+  }
+
+  private static LoginV3 upgradeLogin(LoginV2 login) {
+    return new LoginV3(
+        login.userId(), login.token(), login.device(), 0, login.locale(), login.recentSearches());
+  }
+
+  private static LoginV2 downgradeLogin(LoginV3 login) {
+    return new LoginV2(
+        login.userId(), login.token(), login.device(), login.locale(), login.recentSearches());
   }
 
   private static ListingV3 upgradeListing(ListingV2 listing) {

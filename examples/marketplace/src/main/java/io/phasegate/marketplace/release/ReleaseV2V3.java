@@ -7,7 +7,9 @@ import io.phasegate.marketplace.Marketplace;
 import io.phasegate.marketplace.change.V2ToV3;
 import io.phasegate.marketplace.v2.FormatsV2;
 import io.phasegate.marketplace.v2.LoginV2;
+import io.phasegate.marketplace.v3.FormatsV3;
 import io.phasegate.marketplace.v3.ListingV3;
+import io.phasegate.marketplace.v3.LoginV3;
 import io.phasegate.marketplace.v3.OrderV3;
 import io.phasegate.marketplace.workload.ModelsV3;
 import java.io.IOException;
@@ -25,6 +27,10 @@ public final class ReleaseV2V3 implements Release {
 
   @Override
   public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
+    if (FormatsV3.hasLoginV3(parameters)) {
+      return ModelsV3.MODELS_WITH_LOGIN_V3.createDatasets(
+          FORMATS.withLogin(V2ToV3.addLoginVersion(FORMATS.login()), LoginV3.class));
+    }
     return ModelsV3.MODELS.createDatasets(FORMATS);
   }
 }

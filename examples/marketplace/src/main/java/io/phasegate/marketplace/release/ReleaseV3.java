@@ -25,6 +25,9 @@ public final class ReleaseV3 implements Release {
 
   @Override
   public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
+    if (FormatsV3.hasLoginV3(parameters)) {
+      return ModelsV3.MODELS_WITH_LOGIN_V3.createDatasets(FormatsV3.FORMATS_WITH_LOGIN_V3);
+    }
     return ModelsV3.MODELS.createDatasets(
         FORMATS, ReviewV2.CORRECTED_DATASET, TaskV2.createDataset());
   }

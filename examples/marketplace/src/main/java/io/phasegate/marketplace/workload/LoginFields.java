@@ -11,6 +11,9 @@ record LoginFields(
     String browser,
     String language,
     String recentSearches) {
+  /** The field group that version 3 has. */
+  static final int SECOND_FACTOR_GROUP = 1;
+
   private static final List<String> BROWSERS = List.of("Chrome", "Firefox", "Safari");
   private static final List<String> LANGUAGES = List.of("de", "en", "es", "fr");
   private static final int OTHER_FIELD_BYTES = 110;

@@ -6,6 +6,7 @@ import io.phasegate.harness.workload.RecordSeed;
 import io.phasegate.marketplace.v2.LoginV2;
 import io.phasegate.marketplace.v2.Money;
 import io.phasegate.marketplace.v3.ListingV3;
+import io.phasegate.marketplace.v3.LoginV3;
 import io.phasegate.marketplace.v3.OrderV3;
 
 /** Generates the records of version 3. */
@@ -18,7 +19,25 @@ public final class ModelsV3 {
           RecordModel.of(ModelsV3::generateOrder, OrderV3::paymentId)
               .withFieldGroup(OrderFields.REFERRAL_GROUP, OrderV3::referralId));
 
+  public static final Models<ListingV3, LoginV3, OrderV3> MODELS_WITH_LOGIN_V3 =
+      new Models<>(
+          MODELS.listing(),
+          RecordModel.of(ModelsV3::generateLogin, LoginV3::token)
+              .withFieldGroup(LoginFields.SECOND_FACTOR_GROUP, LoginV3::secondFactorId),
+          MODELS.order());
+
   private ModelsV3() {}
+
+  private static LoginV3 generateLogin(RecordSeed seed) {
+    LoginFields fields = LoginFields.generateFields(seed);
+    return new LoginV3(
+        fields.userId(),
+        fields.token(),
+        new LoginV2.Device(fields.ipAddress(), fields.browser()),
+        seed.getWriteId(LoginFields.SECOND_FACTOR_GROUP),
+        fields.language(),
+        fields.recentSearches());
+  }
 
   private static ListingV3 generateListing(RecordSeed seed) {
     ListingFields fields = ListingFields.generateFields(seed);

@@ -1,5 +1,6 @@
 package io.phasegate.core.config;
 
+import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
@@ -8,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,18 +41,6 @@ public record ClusterConfig(
     this(name, dataDirectory, tlsDirectory, coordinator, stores, RelayConfig.NONE);
   }
 
-  /** Returns the addresses of the store nodes that the relays of {@code group} call. */
-  public List<Address> listRelayedAddresses(int group) {
-    return listRelayedNodes(group).stream().map(NodeConfig::address).toList();
-  }
-
-  /** Returns the store nodes that the relays of {@code group} call. */
-  public List<NodeConfig> listRelayedNodes(int group) {
-    return stores.values().stream()
-        .flatMap(store -> relay.selectGroup(store.nodes(), group).stream())
-        .toList();
-  }
-
   /** Returns the store of {@code kind}, or throws FAILED_PRECONDITION if the cluster has none. */
   public StoreConfig getStore(StoreKind kind) {
     StoreConfig store = stores.get(kind);
@@ -59,6 +49,24 @@ public record ClusterConfig(
           ErrorCode.FAILED_PRECONDITION, "cluster=" + name + " has no store of kind=" + kind);
     }
     return store;
+  }
+
+  /** Returns this cluster with {@code node} in place of the store node that has its ID. */
+  @Internal
+  public ClusterConfig replaceNode(NodeConfig node) {
+    UnaryOperator<List<NodeConfig>> replacer =
+        nodes -> nodes.stream().map(other -> other.id().equals(node.id()) ? node : other).toList();
+    Map<StoreKind, StoreConfig> newStores = new TreeMap<>(stores);
+    newStores.replaceAll(
+        (kind, store) ->
+            new StoreConfig(
+                store.type(),
+                store.shardCount(),
+                store.replicaCount(),
+                replacer.apply(store.nodes()),
+                store.options(),
+                replacer.apply(store.addedNodes())));
+    return new ClusterConfig(name, dataDirectory, tlsDirectory, coordinator, newStores, relay);
   }
 
   /** Returns the sets of addresses to which an application sends each request together. */

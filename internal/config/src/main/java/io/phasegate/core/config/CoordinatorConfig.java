@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     foreground latency cannot slow a backfill. The default is low, to protect that latency; raise
  *     it when the upgrade time matters more (journal/backfill-scheduling.md)
  * @param hookKubernetes the orchestrator hook as a Kubernetes API server
+ * @param repairDelay the silence of a store node after which its replicas are rebuilt on others
  */
 public record CoordinatorConfig(
     List<NodeConfig> nodes,
@@ -22,14 +23,37 @@ public record CoordinatorConfig(
     List<String> hookCommand,
     @Nullable String hookUrl,
     double minBackfillConcurrency,
-    @Nullable KubernetesConfig hookKubernetes) {
+    @Nullable KubernetesConfig hookKubernetes,
+    Duration repairDelay) {
   public static final double DEFAULT_MIN_BACKFILL_CONCURRENCY = 0.02;
   public static final double MAX_BACKFILL_CONCURRENCY = 8;
   public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Longer than the reboot of a machine. */
+  public static final Duration DEFAULT_REPAIR_DELAY = Duration.ofMinutes(5);
+
   public CoordinatorConfig {
     nodes = List.copyOf(nodes);
     hookCommand = List.copyOf(hookCommand);
+  }
+
+  public CoordinatorConfig(
+      List<NodeConfig> nodes,
+      Duration sessionTimeout,
+      boolean probeEviction,
+      List<String> hookCommand,
+      @Nullable String hookUrl,
+      double minBackfillConcurrency,
+      @Nullable KubernetesConfig hookKubernetes) {
+    this(
+        nodes,
+        sessionTimeout,
+        probeEviction,
+        hookCommand,
+        hookUrl,
+        minBackfillConcurrency,
+        hookKubernetes,
+        DEFAULT_REPAIR_DELAY);
   }
 
   public CoordinatorConfig(
@@ -49,5 +73,17 @@ public record CoordinatorConfig(
   public CoordinatorConfig(
       List<NodeConfig> nodes, Duration sessionTimeout, double minBackfillConcurrency) {
     this(nodes, sessionTimeout, true, List.of(), null, minBackfillConcurrency);
+  }
+
+  public CoordinatorConfig withRepairDelay(Duration delay) {
+    return new CoordinatorConfig(
+        nodes,
+        sessionTimeout,
+        probeEviction,
+        hookCommand,
+        hookUrl,
+        minBackfillConcurrency,
+        hookKubernetes,
+        delay);
   }
 }

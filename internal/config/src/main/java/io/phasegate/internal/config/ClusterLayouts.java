@@ -105,11 +105,16 @@ public final class ClusterLayouts {
         groups.add(listServers(store.type(), group).toString());
       }
       layout.put(section + ".options.groups", formatList(groups));
+    } else if (store.options().has("primaries")) {
+      layout.put(
+          section + ".options.primaries",
+          formatList(
+              listServers(store.type(), store.options().get("primaries").findValues("uri"))));
     }
   }
 
   /** The syntax of a third-party adapter's servers is unknown. */
-  private static List<String> listServers(String type, JsonNode uris) {
+  private static List<String> listServers(String type, Iterable<JsonNode> uris) {
     List<String> servers = new ArrayList<>();
     for (JsonNode uri : uris) {
       servers.add(

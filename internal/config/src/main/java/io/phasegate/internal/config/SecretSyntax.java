@@ -44,7 +44,8 @@ public final class SecretSyntax {
         config.shardCount(),
         config.replicaCount(),
         config.nodes(),
-        mapNode(config.options().deepCopy(), textMapper));
+        mapNode(config.options().deepCopy(), textMapper),
+        config.addedNodes());
   }
 
   private static JsonNode mapNode(JsonNode node, UnaryOperator<String> textMapper) {

@@ -37,37 +37,62 @@ public final class StoreConnector {
   @Internal
   public static Stores openStores(
       ClusterConfig cluster, Environment environment, ChannelPool channelPool) {
-    return openStores(cluster, environment, channelPool, /* dataSource= */ null);
+    return openStores(
+        cluster, environment, channelPool, /* dataSource= */ null, /* sharesConnections= */ false);
   }
 
-  /** With a {@code dataSource}, the stores in the table's database open no connections. */
+  /**
+   * Opens an application's stores. Those in the table's database share their connections, and with
+   * a {@code dataSource} they open none.
+   */
   @Internal
   public static Stores openStores(
       ClusterConfig cluster,
       Environment environment,
       ChannelPool channelPool,
       @Nullable DataSource dataSource) {
+    return openStores(cluster, environment, channelPool, dataSource, /* sharesConnections= */ true);
+  }
+
+  private static Stores openStores(
+      ClusterConfig cluster,
+      Environment environment,
+      ChannelPool channelPool,
+      @Nullable DataSource dataSource,
+      boolean sharesConnections) {
     Map<StoreKind, FencedStore> stores = new EnumMap<>(StoreKind.class);
     try {
       cluster
           .stores()
           .forEach(
-              (kind, config) ->
-                  stores.put(
-                      kind,
-                      dataSource != null && isInTableDatabase(cluster, config)
-                          ? findProvider(config.type())
-                              .openStore(
-                                  kind,
-                                  SecretReferences.resolveOptions(config),
-                                  environment,
-                                  dataSource)
-                          : openStore(kind, config, environment, channelPool)));
+              (kind, config) -> {
+                boolean isShared = sharesConnections && isInTableDatabase(cluster, config);
+                FencedStore table = stores.get(StoreKind.TABLE);
+                FencedStore store;
+                if (isShared && dataSource != null) {
+                  store =
+                      findProvider(config.type())
+                          .openStore(
+                              kind,
+                              SecretReferences.resolveOptions(config),
+                              environment,
+                              dataSource);
+                } else if (isShared && table != null) {
+                  store =
+                      findProvider(config.type())
+                          .openStoreBeside(
+                              table, kind, SecretReferences.trackOptions(config), environment);
+                } else {
+                  store = openStore(cluster, kind, environment, channelPool);
+                }
+                stores.put(kind, store);
+              });
+      return new Stores(stores, channelPool::close);
     } catch (RuntimeException e) {
-      new Stores(stores, channelPool::close).close();
+      stores.values().forEach(FencedStore::close);
+      channelPool.close();
       throw e;
     }
-    return new Stores(stores, channelPool::close);
   }
 
   /**
@@ -76,6 +101,22 @@ public final class StoreConnector {
    */
   @Internal
   public static void checkStores(ClusterConfig cluster) {
+    checkExternalStores(cluster, StoreProvider::checkConfig);
+  }
+
+  /**
+   * Calls {@link StoreProvider#checkUpgrade} for each store whose secrets this process can read.
+   */
+  @Internal
+  public static void checkUpgrade(ClusterConfig cluster) {
+    checkExternalStores(cluster, StoreProvider::checkUpgrade);
+  }
+
+  private interface StoreCheck {
+    void checkStore(StoreProvider provider, StoreKind kind, StoreConfig config);
+  }
+
+  private static void checkExternalStores(ClusterConfig cluster, StoreCheck check) {
     cluster
         .stores()
         .forEach(
@@ -83,7 +124,7 @@ public final class StoreConnector {
               if (!config.type().equals(StoreConfig.BUILT_IN)) {
                 StoreProvider provider = findProvider(config.type());
                 SecretReferences.findResolvedOptions(config)
-                    .ifPresent(resolved -> provider.checkConfig(kind, resolved));
+                    .ifPresent(resolved -> check.checkStore(provider, kind, resolved));
               }
             });
   }
@@ -97,14 +138,15 @@ public final class StoreConnector {
   }
 
   private static FencedStore openStore(
-      StoreKind kind, StoreConfig config, Environment environment, ChannelPool channelPool) {
+      ClusterConfig cluster, StoreKind kind, Environment environment, ChannelPool channelPool) {
+    StoreConfig config = cluster.getStore(kind);
     if (!config.type().equals(StoreConfig.BUILT_IN)) {
       return findProvider(config.type())
-          .openStore(kind, SecretReferences.resolveOptions(config), environment);
+          .openStore(kind, SecretReferences.trackOptions(config), environment);
     }
     return switch (kind) {
-      case TABLE -> new TableDriver(environment, channelPool, config);
-      case QUEUE -> new QueueDriver(environment, channelPool, config);
+      case TABLE -> new TableDriver(environment, channelPool, cluster);
+      case QUEUE -> new QueueDriver(environment, channelPool, cluster);
       case CACHE -> new CacheDriver(environment, channelPool, config);
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a store");
     };

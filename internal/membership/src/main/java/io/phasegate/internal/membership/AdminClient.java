@@ -8,9 +8,11 @@ import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.AuditHistory;
 import io.phasegate.internal.protocol.CanDeployResponse;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.protocol.HistoryRequest;
 import io.phasegate.internal.protocol.MemberList;
+import io.phasegate.internal.protocol.PlacementStatus;
 import io.phasegate.internal.protocol.QuarantineRequest;
 import io.phasegate.internal.protocol.QuarantineResponse;
 import io.phasegate.internal.protocol.ServiceBuild;
@@ -21,6 +23,7 @@ import io.phasegate.internal.rpc.LeaderClient;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.protocol.Empty;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends operator commands and linearizable queries to the coordinator's leader. Thread-safe. */
@@ -65,9 +68,25 @@ public final class AdminClient {
                 StoreAction.newBuilder().setFormat(format).setDescription(description)));
   }
 
-  /** Returns the fleet's status with the changes of {@code format}, or all if it is empty. */
+  /**
+   * Returns the fleet's status with the changes of {@code format}, or all if it is empty. Fails
+   * with NOT_ADMITTED if this build lacks the cluster version, because commands write with the
+   * returned epoch.
+   */
   public CompletableFuture<FleetStatus> getStatus(String format) {
-    return call(AdminMethods.GET_STATUS, StatusRequest.newBuilder().setFormat(format).build());
+    return call(AdminMethods.GET_STATUS, StatusRequest.newBuilder().setFormat(format).build())
+        .thenApply(
+            status -> {
+              ClusterVersions.checkSupported(
+                  status.getCommittedState(), environment.getClusterVersions());
+              return status;
+            });
+  }
+
+  /** Returns the placement of the built-in table and queue, with every node. */
+  public CompletableFuture<List<PlacementStatus>> getPlacements() {
+    return call(AdminMethods.GET_STATUS, StatusRequest.newBuilder().setIncludesNodes(true).build())
+        .thenApply(FleetStatus::getPlacementsList);
   }
 
   public CompletableFuture<MemberList> listMembers() {

@@ -1,8 +1,10 @@
 package io.phasegate.internal.membership;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.internal.protocol.ConfirmRound;
+import io.phasegate.internal.protocol.Directive;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.LinkCheck;
 import io.phasegate.internal.protocol.LinkEvidence;
@@ -20,9 +22,12 @@ final class BarrierParticipant {
   private final Executor executor;
   private final Runnable progressListener;
   private final Heartbeat.Builder progress = Heartbeat.newBuilder();
+  private final DirectedState directed = new DirectedState();
   private FleetState state = FleetState.getDefaultInstance();
   private long receivedCheckId;
-  private long directedEpoch;
+
+  /** The pending check whose report will include an adoption, or 0. */
+  private long combiningCheckId;
 
   /** {@code progressListener} runs each time the member has progress to report. */
   BarrierParticipant(
@@ -44,7 +49,7 @@ final class BarrierParticipant {
   }
 
   long getReportedEpoch() {
-    return Math.min(state.getEpoch(), directedEpoch);
+    return Math.min(state.getEpoch(), getDirectedEpoch());
   }
 
   long getClusterId() {
@@ -56,8 +61,9 @@ final class BarrierParticipant {
   }
 
   /** Returns why this build cannot run in {@code candidate}, if it cannot. */
-  Optional<String> findIncompatibility(FleetState candidate) {
-    return FenceRules.findIncompatibility(candidate, registration.getCapabilitiesList());
+  Optional<PhasegateException> findRefusal(FleetState candidate) {
+    return FenceRules.findRefusal(
+        candidate, registration.getIdentity(), registration.getCapabilitiesList());
   }
 
   /** Adopts a committed state above the known epoch, for which the build has all codecs. */
@@ -66,21 +72,36 @@ final class BarrierParticipant {
     listener.adoptState(committed).thenRunAsync(() -> recordAdoption(committed), executor);
   }
 
-  /** Records an epoch that the coordinator itself has sent. */
-  void recordDirectedEpoch(long epoch) {
-    if (epoch > directedEpoch) {
-      boolean hasUnreportedAdoption = progress.getAdoptedEpoch() > directedEpoch;
-      directedEpoch = epoch;
-      if (hasUnreportedAdoption) {
+  /** Returns the newest state that the coordinator itself has sent, in this directive or before. */
+  FleetState recordDirective(Directive directive) {
+    long previousEpoch = getDirectedEpoch();
+    directed.recordDirective(directive);
+    if (getDirectedEpoch() > previousEpoch) {
+      if (progress.getAdoptedEpoch() > previousEpoch) {
         progressListener.run();
       }
+      if (directive.getLinkCheck().getId() > receivedCheckId) {
+        combiningCheckId = directive.getLinkCheck().getId();
+      }
     }
+    return directed.getState();
+  }
+
+  /** Returns whether a recorded directive follows one that was lost. */
+  boolean lacksBaseOf(Directive directive) {
+    return directed.lacksBaseOf(directive);
+  }
+
+  private long getDirectedEpoch() {
+    return directed.getState().getEpoch();
   }
 
   private void recordAdoption(FleetState adopted) {
     if (adopted.getEpoch() > progress.getAdoptedEpoch()) {
       progress.setAdoptedEpoch(adopted.getEpoch());
-      progressListener.run();
+      if (combiningCheckId == 0) {
+        progressListener.run();
+      }
     }
   }
 
@@ -91,7 +112,10 @@ final class BarrierParticipant {
   void confirmRound(ConfirmRound round, LinkCheck check) {
     boolean confirms =
         round.getId() > progress.getConfirmedRound()
-            && findIncompatibility(round.getProposedState()).isEmpty();
+            && directed
+                .applyDelta(round.getProposedDelta())
+                .filter(proposed -> findRefusal(proposed).isEmpty())
+                .isPresent();
     if (confirms) {
       progress.setConfirmedRound(round.getId());
     }
@@ -110,10 +134,13 @@ final class BarrierParticipant {
   }
 
   private void recordEvidence(LinkEvidence evidence) {
+    if (evidence.getCheckId() >= combiningCheckId) {
+      combiningCheckId = 0;
+    }
     if (evidence.getCheckId() > progress.getLinkEvidence().getCheckId()) {
       progress.setLinkEvidence(evidence);
-      progressListener.run();
     }
+    progressListener.run();
   }
 
   /**
@@ -126,7 +153,8 @@ final class BarrierParticipant {
         .clone()
         .setKnownEpoch(getReportedEpoch())
         .setClusterId(getClusterId())
-        .setAdoptedEpoch(Math.min(progress.getAdoptedEpoch(), directedEpoch))
+        .setAdoptedEpoch(Math.min(progress.getAdoptedEpoch(), getDirectedEpoch()))
+        .setStateDigest(directed.getDigest())
         .build();
   }
 }

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A process's own connections to built-in nodes. Thread-safe. */
@@ -29,26 +30,26 @@ public final class DirectLinks implements Links {
   private static final int FALLBACK_NODE_COUNT = 3;
 
   private final Transport transport;
-  private final List<NodeConfig> fallbackNodes;
+  private final Supplier<List<NodeConfig>> fallbackNodes;
   private final ChannelPool fallbackChannels;
-  private final List<NodeConfig> nodes;
+  private final Supplier<List<NodeConfig>> nodes;
   private final Function<Address, Optional<RpcChannel>> channelFinder;
   private final AtomicInteger announcementCount = new AtomicInteger();
 
   /** Covers those of {@code nodes} for whose address {@code channelFinder} has a channel. */
   public DirectLinks(
       Transport transport,
-      List<NodeConfig> nodes,
+      Supplier<List<NodeConfig>> nodes,
       Function<Address, Optional<RpcChannel>> channelFinder) {
-    this(transport, nodes, channelFinder, List.of());
+    this(transport, nodes, channelFinder, List::of);
   }
 
   /** While no channel exists, announcements go to some of {@code fallbackNodes}. */
   public DirectLinks(
       Transport transport,
-      List<NodeConfig> nodes,
+      Supplier<List<NodeConfig>> nodes,
       Function<Address, Optional<RpcChannel>> channelFinder,
-      List<NodeConfig> fallbackNodes) {
+      Supplier<List<NodeConfig>> fallbackNodes) {
     this.fallbackNodes = fallbackNodes;
     this.fallbackChannels = new ChannelPool(transport);
     this.transport = transport;
@@ -69,7 +70,7 @@ public final class DirectLinks implements Links {
       CacheReplicaMap replicaMap,
       ObjLongConsumer<String> passListener) {
     List<String> nodeIds = new ArrayList<>();
-    for (NodeConfig node : nodes) {
+    for (NodeConfig node : nodes.get()) {
       Address address = resolveAddress(node, replicaMap);
       Optional<RpcChannel> channel = channelFinder.apply(address);
       if (channel.isEmpty() || check.getExcludedNodeIdsList().contains(node.id())) {
@@ -101,7 +102,7 @@ public final class DirectLinks implements Links {
   @Override
   public void announceProcess(MemberIdentity identity) {
     List<RpcChannel> usedChannels =
-        nodes.stream().flatMap(node -> channelFinder.apply(node.address()).stream()).toList();
+        nodes.get().stream().flatMap(node -> channelFinder.apply(node.address()).stream()).toList();
     List<RpcChannel> channels =
         usedChannels.isEmpty() ? listFallbackChannels(identity.getSessionId()) : usedChannels;
     for (int count = 0; count < Math.min(NODES_PER_ANNOUNCEMENT, channels.size()); count++) {
@@ -114,9 +115,9 @@ public final class DirectLinks implements Links {
   }
 
   private List<RpcChannel> listFallbackChannels(long sessionId) {
-    return IntStream.range(0, Math.min(FALLBACK_NODE_COUNT, fallbackNodes.size()))
-        .mapToObj(
-            offset -> fallbackNodes.get(Math.floorMod(sessionId + offset, fallbackNodes.size())))
+    List<NodeConfig> candidates = fallbackNodes.get();
+    return IntStream.range(0, Math.min(FALLBACK_NODE_COUNT, candidates.size()))
+        .mapToObj(offset -> candidates.get(Math.floorMod(sessionId + offset, candidates.size())))
         .map(node -> fallbackChannels.getChannel(node.address()))
         .toList();
   }

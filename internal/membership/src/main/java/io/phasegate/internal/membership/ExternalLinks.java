@@ -16,10 +16,10 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * An application's links to external servers. An adapter's call can stay pending for many checks,
- * so each server has at most one check and one announcement in progress. Thread-safe.
+ * so each link has at most one check and one announcement in progress. Thread-safe.
  */
 public final class ExternalLinks implements Links {
-  private record Announcement(String serverId, long sessionId) {}
+  private record Announcement(String linkId, long sessionId) {}
 
   private record ServerCheck(long checkId, CompletableFuture<?> response) {}
 
@@ -51,7 +51,7 @@ public final class ExternalLinks implements Links {
         serverIds.add(server.id());
         ServerCheck current =
             latestChecks.compute(
-                server.id(),
+                server.linkId(),
                 (id, previous) ->
                     previous == null
                             || (previous.response().isDone() && previous.checkId() < check.getId())
@@ -66,7 +66,7 @@ public final class ExternalLinks implements Links {
   @Override
   public void announceProcess(MemberIdentity identity) {
     for (ExternalServer server : servers) {
-      Announcement announcement = new Announcement(server.id(), identity.getSessionId());
+      Announcement announcement = new Announcement(server.linkId(), identity.getSessionId());
       if (pendingAnnouncements.add(announcement)) {
         server
             .store()

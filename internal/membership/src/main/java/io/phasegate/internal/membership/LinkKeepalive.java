@@ -4,7 +4,10 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.protocol.Empty;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Calls some nodes periodically. An overlay network may drop an idle link and take seconds to set
@@ -15,30 +18,41 @@ public final class LinkKeepalive implements AutoCloseable {
   public static final Duration INTERVAL = Duration.ofSeconds(10);
 
   private final Environment environment;
+  private final Map<RpcChannel, Duration> offsets = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   private LinkKeepalive(Environment environment) {
     this.environment = environment;
   }
 
-  /** Calls each of {@code channels} once per {@link #INTERVAL}, starting at a random offset. */
-  public static LinkKeepalive start(Environment environment, Collection<RpcChannel> channels) {
+  /** Calls each of the current {@code channels} once per {@link #INTERVAL}, at a random offset. */
+  public static LinkKeepalive start(Environment environment, Supplier<List<RpcChannel>> channels) {
     LinkKeepalive keepalive = new LinkKeepalive(environment);
-    for (RpcChannel channel : channels) {
-      keepalive.scheduleCall(
-          channel,
-          Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), INTERVAL.toNanos())));
-    }
+    keepalive.scheduleCalls(channels);
     return keepalive;
   }
 
-  private void scheduleCall(RpcChannel channel, Duration delay) {
+  private void scheduleCalls(Supplier<List<RpcChannel>> channels) {
+    for (RpcChannel channel : channels.get()) {
+      Duration offset =
+          offsets.computeIfAbsent(
+              channel,
+              unused ->
+                  Duration.ofNanos(
+                      Math.floorMod(environment.nextRandomLong(), INTERVAL.toNanos())));
+      scheduleTask(
+          offset,
+          () -> channel.call(SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), INTERVAL));
+    }
+    scheduleTask(INTERVAL, () -> scheduleCalls(channels));
+  }
+
+  private void scheduleTask(Duration delay, Runnable task) {
     environment.schedule(
         delay,
         () -> {
           if (!closed) {
-            channel.call(SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), INTERVAL);
-            scheduleCall(channel, INTERVAL);
+            task.run();
           }
         });
   }

@@ -68,6 +68,10 @@ public final class MemberSession {
   private boolean otherClusterReported;
   private boolean callInProgress;
   private boolean closing;
+
+  /** Whether a delta without a base has arrived since the latest call began. */
+  private boolean needsWholeState;
+
   private Cancellable nextCall = () -> {};
   private @Nullable PendingFence pendingFence;
 
@@ -114,8 +118,7 @@ public final class MemberSession {
         new BarrierParticipant(
             environment, registration, peerChecker, listener, executor, this::sendReport);
     pushHandlers.registerOneWay(
-        SessionMethods.DIRECT,
-        (peer, directive) -> executor.execute(() -> applyDirective(directive)));
+        SessionMethods.DIRECT, (peer, directive) -> executor.execute(() -> applyPush(directive)));
     pushHandlers.registerOneWay(
         SessionMethods.PROBE, new ProbeDelegate(transport, identity.getHost())::runProbe);
     link.addDisconnectListener(() -> executor.execute(() -> scheduleCall(link.drawBackoff())));
@@ -231,6 +234,7 @@ public final class MemberSession {
 
   private void sendCall() {
     announcer.recordCallStart();
+    needsWholeState = false;
     boolean registering = !registered;
     CompletableFuture<Void> resumption = pauses.getResumption();
     CompletableFuture<Directive> call = registering ? sendRegistration() : sendHeartbeat();
@@ -318,7 +322,7 @@ public final class MemberSession {
     applyDirective(response);
     if (!refused) {
       scheduleCall(
-          pendingFence != null
+          pendingFence != null || needsWholeState
               ? link.drawBackoff()
               : subtractJitter(Duration.ofMillis(response.getHeartbeatIntervalMillis())));
       listener.handleResponse(response);
@@ -373,12 +377,22 @@ public final class MemberSession {
             .build());
   }
 
+  private void applyPush(Directive directive) {
+    applyDirective(directive);
+    if (registered && barrier.lacksBaseOf(directive)) {
+      needsWholeState = true;
+      callCoordinator();
+    }
+  }
+
   private void applyDirective(Directive directive) {
     if (isFromOtherCluster(directive)) {
       return;
     }
-    barrier.recordDirectedEpoch(directive.getCommittedState().getEpoch());
-    receiveState(directive.getCommittedState());
+    FleetState committed = barrier.recordDirective(directive);
+    if (directive.hasCommittedState() || directive.hasCommittedDelta()) {
+      receiveState(committed);
+    }
     barrier.confirmRound(directive.getRound(), directive.getLinkCheck());
     listener.handleDirective(directive);
   }
@@ -387,9 +401,9 @@ public final class MemberSession {
     if (committed.getEpoch() <= barrier.getKnownEpoch()) {
       return;
     }
-    Optional<String> incompatibility = barrier.findIncompatibility(committed);
-    if (incompatibility.isPresent()) {
-      refuseMember(new PhasegateException(ErrorCode.NOT_ADMITTED, incompatibility.get()));
+    Optional<PhasegateException> refusal = barrier.findRefusal(committed);
+    if (refusal.isPresent()) {
+      refuseMember(refusal.get());
     } else {
       if (clusterId == 0) {
         clusterId = committed.getCluster().getId();

@@ -3,16 +3,21 @@ package io.phasegate.internal.membership;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.ReplicaStart;
+import io.phasegate.internal.config.Placement;
+import io.phasegate.internal.config.PlacementEntries;
 import io.phasegate.internal.membership.backfill.LatencyRecorder;
+import io.phasegate.internal.membership.backfill.RunQueueRecorder;
 import io.phasegate.internal.protocol.Directive;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.Transport;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -31,6 +37,7 @@ public final class NodeMember implements AutoCloseable {
 
   private final SessionActivity activity = new SessionActivity();
   private final LatencyRecorder latencies = new LatencyRecorder();
+  private final RunQueueRecorder runQueue;
   private final NodeContext context;
   private final ChannelPool peerChannels;
   private final LinkKeepalive keepalive;
@@ -40,22 +47,31 @@ public final class NodeMember implements AutoCloseable {
   private NodeMember(
       NodeContext context,
       String kindName,
-      List<NodeConfig> replicas,
+      Function<PlacementEntries, List<NodeConfig>> replicaLister,
       Consumer<ReplicaStart> fenceListener) {
     this.context = context;
+    runQueue = new RunQueueRecorder(context.environment());
     NodeConfig node = context.node();
-    ChannelPool channels = new ChannelPool(context.transport());
+    Transport transport = context.transport().getControlTransport();
+    ChannelPool channels = new ChannelPool(transport);
     peerChannels = channels;
-    List<NodeConfig> peers =
-        replicas.stream().filter(peer -> !peer.id().equals(node.id())).toList();
+    Supplier<List<NodeConfig>> peers =
+        context
+            .transport()
+            .getPlacement()
+            .deriveValue(
+                entries ->
+                    replicaLister.apply(entries).stream()
+                        .filter(peer -> !peer.id().equals(node.id()))
+                        .toList());
     keepalive =
         LinkKeepalive.start(
             context.environment(),
-            peers.stream().map(peer -> channels.getChannel(peer.address())).toList());
+            () -> peers.get().stream().map(peer -> channels.getChannel(peer.address())).toList());
     session =
         new MemberSession(
             context.environment(),
-            context.transport(),
+            transport,
             context.cluster().coordinator(),
             SessionSecrets.createRegistration(
                     context.environment(),
@@ -68,9 +84,7 @@ public final class NodeMember implements AutoCloseable {
                 .build(),
             new PeerChecker(
                 new DirectLinks(
-                    context.transport(),
-                    peers,
-                    address -> Optional.of(channels.getChannel(address)))),
+                    transport, peers, address -> Optional.of(channels.getChannel(address)))),
             new NodeListener(fenceListener));
     context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
     context
@@ -95,29 +109,27 @@ public final class NodeMember implements AutoCloseable {
   public static NodeMember start(NodeContext context, Consumer<ReplicaStart> fenceListener) {
     String nodeId = context.node().id();
     for (Map.Entry<StoreKind, StoreConfig> store : context.cluster().stores().entrySet()) {
-      if (containsNode(store.getValue().nodes(), nodeId)) {
+      if (store.getValue().findNode(nodeId).isPresent()) {
         return new NodeMember(
             context,
             store.getKey().name().toLowerCase(Locale.ROOT),
-            listReplicasSharingShard(store.getValue(), nodeId),
+            entries -> listReplicasSharingShard(entries, store.getKey(), store.getValue(), nodeId),
             fenceListener);
       }
     }
     return new NodeMember(
-        context, "coordinator", context.cluster().coordinator().nodes(), fenceListener);
+        context, "coordinator", entries -> context.cluster().coordinator().nodes(), fenceListener);
   }
 
-  private static List<NodeConfig> listReplicasSharingShard(StoreConfig store, String nodeId) {
+  private static List<NodeConfig> listReplicasSharingShard(
+      PlacementEntries entries, StoreKind kind, StoreConfig store, String nodeId) {
     return IntStream.range(0, store.shardCount())
-        .mapToObj(store::getReplicas)
-        .filter(replicas -> containsNode(replicas, nodeId))
+        .mapToObj(shard -> Placement.listNodeIds(entries.getShard(kind, store, shard)))
+        .filter(nodeIds -> nodeIds.contains(nodeId))
         .flatMap(List::stream)
         .distinct()
+        .map(peerId -> entries.getNode(store, peerId))
         .toList();
-  }
-
-  private static boolean containsNode(List<NodeConfig> nodes, String nodeId) {
-    return nodes.stream().anyMatch(node -> node.id().equals(nodeId));
   }
 
   /** Reports the result of {@code unreadyReason} in every later heartbeat. */
@@ -181,6 +193,7 @@ public final class NodeMember implements AutoCloseable {
     @Override
     public void handleResponse(Directive response) {
       latencies.updateSchedule(response, context.environment().getMonotonicNanos());
+      runQueue.updateSchedule(response);
       if (response.hasWatchList()) {
         activity.watchSessions(response.getWatchList());
       }
@@ -192,6 +205,11 @@ public final class NodeMember implements AutoCloseable {
     }
 
     @Override
+    public void handleRefusal(Failure refusal) {
+      context.terminateIfOutdated(refusal);
+    }
+
+    @Override
     public void addHeardProcesses(Heartbeat.Builder heartbeat) {
       activity.drainHeardProcesses(heartbeat);
     }
@@ -200,6 +218,7 @@ public final class NodeMember implements AutoCloseable {
     public void addStatistics(Heartbeat.Builder heartbeat) {
       activity.drainTo(heartbeat);
       latencies.drainTo(heartbeat);
+      runQueue.drainTo(heartbeat);
       heartbeat.setUnreadyReason(unreadyReason.get().orElse(""));
     }
   }

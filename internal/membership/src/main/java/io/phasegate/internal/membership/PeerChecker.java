@@ -49,11 +49,19 @@ public final class PeerChecker {
     return new PeerChecker(additionalLinks, this);
   }
 
-  /** Checks links until one has passed, so that the first step does not wait for class loading. */
+  /**
+   * Checks links until one has passed, so that the first step does not wait for class loading. It
+   * omits the links that a session has added to those of its process.
+   */
   void warmUp(Environment environment, CacheReplicaMap replicaMap) {
+    (parent == null ? this : parent).warmUpAllLinks(environment, replicaMap);
+  }
+
+  private void warmUpAllLinks(Environment environment, CacheReplicaMap replicaMap) {
     if (parent != null) {
-      parent.warmUp(environment, replicaMap);
-    } else if (!hasPassedLink()) {
+      parent.warmUpAllLinks(environment, replicaMap);
+    }
+    if (!hasPassedLink()) {
       links.checkLinks(environment, WARM_UP_CHECK, replicaMap, this::recordPass);
     }
   }

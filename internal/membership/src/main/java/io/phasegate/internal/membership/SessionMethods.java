@@ -111,7 +111,7 @@ public final class SessionMethods {
           StringValue.parser(),
           BoolValue.parser(),
           Priority.CONTROL,
-          Set.of(Role.NODE));
+          Set.of(Role.CACHE));
 
   private SessionMethods() {}
 }

@@ -6,8 +6,6 @@ import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.MemberIdentity;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
  * Authenticates the requests of a session. Its ID is public, and is a hash of a secret that only
@@ -16,13 +14,20 @@ import java.security.NoSuchAlgorithmException;
 public final class SessionSecrets {
   private SessionSecrets() {}
 
-  /** Returns a registration with a new secret, and {@code identity} with its session ID. */
+  /**
+   * Returns a registration with a new secret, and {@code identity} with its session ID and cluster
+   * versions.
+   */
   public static RegisterRequest.Builder createRegistration(
       Environment environment, MemberIdentity.Builder identity) {
     long secret = environment.nextSecureRandomLong();
     return RegisterRequest.newBuilder()
         .setSessionSecret(secret)
-        .setIdentity(identity.clone().setSessionId(deriveSessionId(secret)));
+        .setIdentity(
+            identity
+                .clone()
+                .setSessionId(deriveSessionId(secret))
+                .setClusterVersions(environment.getClusterVersions()));
   }
 
   /** Throws PERMISSION_DENIED unless {@code secret} is that of {@code sessionId}. */
@@ -35,14 +40,6 @@ public final class SessionSecrets {
   }
 
   private static long deriveSessionId(long secret) {
-    try {
-      byte[] digest =
-          MessageDigest.getInstance("SHA-256")
-              .digest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
-      // Zero is not a session ID.
-      return ByteBuffer.wrap(digest).getLong() | 1;
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the Java platform must provide SHA-256", e);
-    }
+    return Digests.computeNonZeroDigest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
   }
 }

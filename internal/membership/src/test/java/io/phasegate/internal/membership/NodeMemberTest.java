@@ -14,6 +14,7 @@ import io.phasegate.internal.protocol.ConfirmRound;
 import io.phasegate.internal.protocol.DelegatedProbe;
 import io.phasegate.internal.protocol.DeregisterRequest;
 import io.phasegate.internal.protocol.Directive;
+import io.phasegate.internal.protocol.FleetStateDelta;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.LinkCheck;
 import io.phasegate.internal.protocol.ProbeReport;
@@ -121,12 +122,34 @@ class NodeMemberTest {
 
     pushDirective(
         Directive.newBuilder()
-            .setRound(ConfirmRound.newBuilder().setId(9))
+            .setCommittedState(createState(4))
+            .setCommittedDigest(44)
+            .setRound(ConfirmRound.newBuilder().setId(9).setProposedDelta(createDelta(44, 5)))
             .setLinkCheck(
                 LinkCheck.newBuilder().setId(7).setTimeoutMillis(5).setMaxAgeMillis(900)));
 
     assertThat(reports).extracting(Heartbeat::getConfirmedRound).containsExactly(9L);
     assertThat(reports.get(0).getLinkEvidence().getLaggingLinksMap()).containsOnlyKeys("cache-3");
+  }
+
+  @Test
+  void requestsWholeStateAtOnceAfterDeltaWithUnknownBase() {
+    pushDirective(Directive.newBuilder().setCommittedState(createState(4)).setCommittedDigest(44));
+    pushDirective(
+        Directive.newBuilder().setCommittedDelta(createDelta(44, 5)).setCommittedDigest(55));
+    assertThat(heartbeats).isEmpty();
+
+    pushDirective(
+        Directive.newBuilder()
+            .setCommittedDelta(createDelta(66, 7))
+            .setCommittedDigest(77)
+            .setRound(ConfirmRound.newBuilder().setId(9).setProposedDelta(createDelta(77, 8))));
+
+    assertThat(heartbeats)
+        .singleElement()
+        .extracting(
+            Heartbeat::getStateDigest, Heartbeat::getAdoptedEpoch, Heartbeat::getConfirmedRound)
+        .containsExactly(55L, 5L, 0L);
   }
 
   @Test
@@ -246,6 +269,10 @@ class NodeMemberTest {
       throw new PhasegateException(
           Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setLeaderNodeId(leaderId).build());
     }
+  }
+
+  private static FleetStateDelta.Builder createDelta(long baseDigest, long epoch) {
+    return FleetStateDelta.newBuilder().setBaseDigest(baseDigest).setEpoch(epoch);
   }
 
   private static FleetState createState(long epoch) {

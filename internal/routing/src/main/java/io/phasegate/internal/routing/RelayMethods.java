@@ -1,6 +1,7 @@
 package io.phasegate.internal.routing;
 
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.protocol.ForwardRequest;
 import io.phasegate.internal.protocol.LinkEvidence;
 import io.phasegate.internal.protocol.RelayCheckRequest;
@@ -8,6 +9,7 @@ import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.protocol.Empty;
 import io.phasegate.rpc.Role;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -58,5 +60,10 @@ public final class RelayMethods {
         method.responseParser(),
         forward.priority(),
         forward.allowedRoles());
+  }
+
+  /** Returns the {@code node_ids_hash} of a group with {@code nodes}. */
+  public static int hashNodeIds(List<NodeConfig> nodes) {
+    return nodes.stream().map(NodeConfig::id).toList().hashCode();
   }
 }

@@ -1,5 +1,7 @@
 package io.phasegate.core.runtime;
 
+import io.phasegate.internal.protocol.ClusterVersions;
+import io.phasegate.protocol.ClusterVersionRange;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
@@ -20,11 +22,19 @@ public interface Environment {
    */
   long nextSecureRandomLong();
 
-  /** Runs {@code task} after {@code delay} on a shared timer thread. The task must not block. */
+  /**
+   * Runs {@code task} after {@code delay} on a shared timer thread. The task must not block. A
+   * delay of 500 ms or more can be extended by up to 4%.
+   */
   Cancellable schedule(Duration delay, Runnable task);
 
   /** Creates a serial executor with its own thread. Its tasks may block on disk I/O. */
   EventLoop createEventLoop(String name);
+
+  /** Like {@link #createEventLoop}, for a loop whose short tasks need not run on its own thread. */
+  default EventLoop createBorrowingLoop(String name) {
+    return createEventLoop(name);
+  }
 
   /** Creates a pool of up to {@code threadCount} threads, which exit while the pool is idle. */
   WorkerPool createWorkerPool(String name, int threadCount);
@@ -47,12 +57,29 @@ public interface Environment {
   /** Returns the number of processors, from which callers derive thread counts. */
   int getProcessorCount();
 
+  /** Returns the range of this process's build. A simulation runs several builds in one JVM. */
+  default ClusterVersionRange getClusterVersions() {
+    return ClusterVersions.SUPPORTED;
+  }
+
+  /** Returns the process's limit of open files and sockets. */
+  default long getMaxOpenFileCount() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Returns the busy share, from 0 to 1, of the processors that this process may use, since the
    * previous call. It includes other processes, and is 0 if unknown.
    */
   default double sampleCpuUtilization() {
     return 0;
+  }
+
+  /**
+   * Returns the times of the threads that serve requests, since their start, or zero if unknown.
+   */
+  default ThreadTimes sampleRequestThreadTimes() {
+    return ThreadTimes.ZERO;
   }
 
   /**

@@ -30,11 +30,19 @@ public interface Disk {
   /** Gives the file {@code source}, which no longer changes, the second name {@code target}. */
   void linkFile(Path source, Path target);
 
+  /** Returns the total size of the files directly in {@code directory}, which may be changing. */
+  long countBytes(Path directory);
+
   /** Returns the size of the file system of the existing {@code directory}. */
   long getTotalBytes(Path directory);
 
   /** Returns the free space that this process may use in the existing {@code directory}. */
   long getUsableBytes(Path directory);
+
+  /**
+   * Makes {@code file}, which is never read, occupy at least {@code minBytes}. Returns its size.
+   */
+  long extendFile(Path file, long minBytes);
 
   /** Returns the contents of {@code file}, which must exist. */
   default ByteString readFile(Path file) {

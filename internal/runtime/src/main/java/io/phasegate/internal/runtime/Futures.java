@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Combinators that {@link CompletableFuture} lacks. */
 public final class Futures {
@@ -29,5 +30,26 @@ public final class Futures {
   public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     return whenAllComplete(futures)
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /**
+   * Like {@link CompletableFuture#failedFuture}, whose first dependent stage would record a stack
+   * trace. That was a third of the cost of refusing a request under overload.
+   */
+  public static <T> CompletableFuture<T> createCheapFailure(Throwable cause) {
+    return CompletableFuture.failedFuture(new TracelessCompletionException(cause));
+  }
+
+  private static final class TracelessCompletionException extends CompletionException {
+    private static final long serialVersionUID = 1;
+
+    TracelessCompletionException(Throwable cause) {
+      super(cause.getMessage(), cause);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
   }
 }

@@ -2,7 +2,7 @@ package io.phasegate.internal.rpc;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 
-/** Creates daemon threads of the lowest priority. */
+/** Creates the daemon threads on which {@link BackgroundThreads#yieldIfDue} has an effect. */
 public final class BackgroundThreadFactory extends DefaultThreadFactory {
   public BackgroundThreadFactory(String poolName) {
     super(poolName, /* daemon= */ true, Thread.MIN_PRIORITY);

@@ -1,6 +1,7 @@
 package io.phasegate.internal.rpc;
 
 import io.phasegate.core.config.Address;
+import io.phasegate.internal.config.KnownPlacement;
 import io.phasegate.rpc.Transport;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,10 @@ public final class ChannelPool implements AutoCloseable {
 
   public RpcChannel getChannel(Address address) {
     return channels.computeIfAbsent(address, transport::openChannel);
+  }
+
+  public KnownPlacement getPlacement() {
+    return transport.getPlacement();
   }
 
   @Override

@@ -1,8 +1,11 @@
 package io.phasegate.internal.rpc;
 
+import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.Address;
+import io.phasegate.internal.config.KnownPlacement;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The base of a decorator that changes only how channels are opened. */
@@ -19,6 +22,12 @@ public abstract class ForwardingTransport implements Transport {
   }
 
   @Override
+  public <Q extends MessageLite> void sendToAll(
+      List<Peer> peers, RpcMethod<Q, ?> method, Q message) {
+    delegate.sendToAll(peers, method, message);
+  }
+
+  @Override
   public Listener listenForProbes(Address address, long sessionId) {
     return delegate.listenForProbes(address, sessionId);
   }
@@ -31,5 +40,10 @@ public abstract class ForwardingTransport implements Transport {
   @Override
   public void setIdentity(LocalIdentity identity) {
     delegate.setIdentity(identity);
+  }
+
+  @Override
+  public KnownPlacement getPlacement() {
+    return delegate.getPlacement();
   }
 }

@@ -9,6 +9,8 @@ import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,20 +29,44 @@ public final class LeaderClient {
   private static final Duration MIN_CONCLUSIVE_ATTEMPT = Duration.ofSeconds(1);
 
   private final Environment environment;
-  private final LeaderLocator locator;
+  private final Function<List<NodeConfig>, LeaderLocator> locatorFactory;
   private final CallMonitor<Call<?, ?>> monitor;
+  private volatile LeaderLocator locator;
 
   /** Creates a client of the only group of {@code replicas}, such as the coordinator. */
   public LeaderClient(Environment environment, ChannelPool channelPool, List<NodeConfig> replicas) {
-    this(environment, channelPool, 0, replicas);
+    this(environment, channelPool, 0, replicas, /* fetcher= */ null);
   }
 
+  /** Creates a client that uses {@code fetcher} whenever {@code replicas} seem outdated. */
   public LeaderClient(
-      Environment environment, ChannelPool channelPool, int groupId, List<NodeConfig> replicas) {
+      Environment environment,
+      ChannelPool channelPool,
+      int groupId,
+      List<NodeConfig> replicas,
+      @Nullable PlacementFetcher fetcher) {
     this.environment = environment;
-    this.locator =
-        new LeaderLocator(environment, channelPool, groupId, replicas, this::resendCalls);
-    this.monitor = new CallMonitor<>(environment, locator::probeReplicas);
+    this.locatorFactory =
+        nodes ->
+            new LeaderLocator(environment, channelPool, groupId, nodes, fetcher, this::resendCalls);
+    this.locator = locatorFactory.apply(replicas);
+    this.monitor = new CallMonitor<>(environment, () -> locator.probeReplicas());
+  }
+
+  /** Continues with the result of {@code replicas}, also for the calls in progress. */
+  public void updateReplicas(Supplier<List<NodeConfig>> replicas) {
+    synchronized (this) {
+      List<NodeConfig> nodes = replicas.get();
+      if (locator.hasReplicas(nodes)) {
+        return;
+      }
+      LeaderLocator successor = locatorFactory.apply(nodes);
+      successor.inheritLeader(locator);
+      locator = successor;
+    }
+    if (!monitor.listCalls().isEmpty()) {
+      locator.probeReplicas();
+    }
   }
 
   /**
@@ -143,7 +169,7 @@ public final class LeaderClient {
       if (route == null) {
         return false;
       }
-      if (route.targetIndex == confirmation.route().targetIndex) {
+      if (route.target.equals(confirmation.route().target)) {
         boolean isLost =
             route.equals(confirmation.route())
                 ? confirmation.isIdle()
@@ -165,7 +191,7 @@ public final class LeaderClient {
     private void handleFailure(LeaderRoute route, PhasegateException failure) {
       locator.handleFailure(route, failure);
       outcomeUnknown |= failure.isOutcomeUnknown();
-      if (failure.getCode() == ErrorCode.OVERLOADED) {
+      if (isAtCapacity(failure.getCode())) {
         overloadedCount++;
       }
       Duration backoff = computeBackoff(failure.getCode());
@@ -176,18 +202,31 @@ public final class LeaderClient {
         PhasegateException cause = selectCause(failure);
         result.completeExceptionally(outcomeUnknown ? cause.withUnknownOutcome() : cause);
       } else {
-        previousFailure = failure;
+        if (previousFailure == null || !isRedirect(failure)) {
+          previousFailure = failure;
+        }
         environment.schedule(backoff, this::resendRequest);
       }
     }
 
-    /** The timeout of an attempt that began just before the deadline would hide the real cause. */
+    /**
+     * A follower's redirect, or the timeout of an attempt that began just before the deadline,
+     * would hide the real cause.
+     */
     private synchronized PhasegateException selectCause(PhasegateException lastFailure) {
-      return previousFailure != null
-              && lastFailure.getCode() == ErrorCode.TIMEOUT
-              && deadlineNanos - attemptNanos < MIN_CONCLUSIVE_ATTEMPT.toNanos()
-          ? previousFailure
-          : lastFailure;
+      boolean isInconclusive =
+          isRedirect(lastFailure)
+              || (lastFailure.getCode() == ErrorCode.TIMEOUT
+                  && deadlineNanos - attemptNanos < MIN_CONCLUSIVE_ATTEMPT.toNanos());
+      return previousFailure != null && isInconclusive ? previousFailure : lastFailure;
+    }
+
+    private static boolean isAtCapacity(ErrorCode code) {
+      return code == ErrorCode.OVERLOADED || code == ErrorCode.DISK_FULL;
+    }
+
+    private static boolean isRedirect(PhasegateException failure) {
+      return !failure.getFailure().getLeaderNodeId().isEmpty();
     }
 
     /** Retries of application requests would multiply the load on a node that is refusing it. */
@@ -196,7 +235,7 @@ public final class LeaderClient {
     }
 
     private Duration computeBackoff(ErrorCode code) {
-      if (code == ErrorCode.OVERLOADED && method.priority() == Priority.BACKGROUND) {
+      if (isAtCapacity(code) && method.priority() == Priority.BACKGROUND) {
         // A node receives a whole batch before refusing it, so quick retries would use all its CPU.
         long minMillis = BULK_BACKOFF_MILLIS << overloadedCount;
         return Duration.ofMillis(

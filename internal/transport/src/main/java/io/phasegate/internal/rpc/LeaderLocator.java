@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the route to one group's leader, from refusals and from probes. Thread-safe. */
 final class LeaderLocator {
@@ -25,7 +27,9 @@ final class LeaderLocator {
 
   private final Environment environment;
   private final LeaderProbeRequest probeRequest;
+  private final List<NodeConfig> replicas;
   private final List<String> nodeIds;
+  private final @Nullable PlacementFetcher fetcher;
   private final Consumer<Confirmation> confirmationListener;
 
   /** By the index of the target, then by that of the replica that the client connects to. */
@@ -39,10 +43,13 @@ final class LeaderLocator {
       ChannelPool channelPool,
       int groupId,
       List<NodeConfig> replicas,
+      @Nullable PlacementFetcher fetcher,
       Consumer<Confirmation> confirmationListener) {
     this.environment = environment;
     this.probeRequest = LeaderProbeRequest.newBuilder().setGroupId(groupId).build();
     this.nodeIds = replicas.stream().map(NodeConfig::id).toList();
+    this.replicas = replicas;
+    this.fetcher = fetcher;
     this.confirmationListener = confirmationListener;
     this.routes = new LeaderRoute[replicas.size()][replicas.size()];
     long nowNanos = environment.getMonotonicNanos();
@@ -50,11 +57,21 @@ final class LeaderLocator {
       RpcChannel channel = channelPool.getChannel(replicas.get(entryIndex).address());
       for (int index = 0; index < replicas.size(); index++) {
         routes[index][entryIndex] =
-            new LeaderRoute(index, nodeIds.get(index), channel, index == entryIndex, nowNanos);
+            new LeaderRoute(index, replicas.get(index), channel, index == entryIndex, nowNanos);
       }
     }
     this.currentRoute = new AtomicReference<>(routes[0][0]);
     this.lastDirectProbeNanos = nowNanos;
+  }
+
+  boolean hasReplicas(List<NodeConfig> expected) {
+    return replicas.equals(expected);
+  }
+
+  /** Starts at the leader that {@code previous} has found, if that is still a replica. */
+  void inheritLeader(LeaderLocator previous) {
+    currentRoute.set(
+        getDirectRoute(Math.max(0, nodeIds.indexOf(previous.getCurrentRoute().target.id()))));
   }
 
   /** Returns the route for the next attempt of {@code method}. */
@@ -91,6 +108,12 @@ final class LeaderLocator {
     probeRoute(getCurrentRoute());
     for (int index = 0; index < routes.length; index++) {
       probeRoute(getDirectRoute(index));
+    }
+    long nowNanos = environment.getMonotonicNanos();
+    if (fetcher != null
+        && IntStream.range(0, routes.length)
+            .allMatch(index -> getDirectRoute(index).isSilent(nowNanos))) {
+      fetcher.searchCluster();
     }
   }
 
@@ -132,12 +155,32 @@ final class LeaderLocator {
         && leaderIndex >= 0
         && getDirectRoute(leaderIndex).isSilent(environment.getMonotonicNanos())) {
       probeRoute(routes[leaderIndex][route.targetIndex]);
+      // The leader may have another address.
+      queryPlacement(route);
     }
   }
 
-  private static void recordRefusal(LeaderRoute route, PhasegateException failure) {
-    if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.TIMEOUT) {
+  /**
+   * A replica that knows no leader counts as silent. If the others name it as their leader, its
+   * address is that of a replaced machine, and only they reach the successor.
+   */
+  private void recordRefusal(LeaderRoute route, PhasegateException failure) {
+    boolean knowsNoLeader =
+        failure.getCode() == ErrorCode.NOT_LEADER && findLeaderIndex(failure) < 0;
+    if (failure.getCode() != ErrorCode.UNAVAILABLE
+        && failure.getCode() != ErrorCode.TIMEOUT
+        && !knowsNoLeader) {
       route.recordResponse();
+    }
+    if (knowsNoLeader) {
+      // The node may have lost its slot, or have named a leader that has gained one.
+      queryPlacement(route);
+    }
+  }
+
+  private void queryPlacement(LeaderRoute route) {
+    if (fetcher != null) {
+      fetcher.queryReplica(route.channel);
     }
   }
 

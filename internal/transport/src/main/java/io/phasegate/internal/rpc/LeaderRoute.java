@@ -1,6 +1,7 @@
 package io.phasegate.internal.rpc;
 
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.protocol.LeaderForwardRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,17 +20,17 @@ final class LeaderRoute {
 
   final int targetIndex;
   final boolean isDirect;
-  private final String targetNodeId;
-  private final RpcChannel channel;
+  final NodeConfig target;
+  final RpcChannel channel;
   private volatile boolean responded = true;
   private boolean probePending;
   private long lastProbeNanos;
   private long silenceStartNanos;
 
   LeaderRoute(
-      int targetIndex, String targetNodeId, RpcChannel channel, boolean isDirect, long nowNanos) {
+      int targetIndex, NodeConfig target, RpcChannel channel, boolean isDirect, long nowNanos) {
     this.targetIndex = targetIndex;
-    this.targetNodeId = targetNodeId;
+    this.target = target;
     this.channel = channel;
     this.isDirect = isDirect;
     this.lastProbeNanos = nowNanos - MAX_EVIDENCE_AGE_NANOS;
@@ -42,7 +43,7 @@ final class LeaderRoute {
     }
     LeaderForwardRequest wrapped =
         LeaderForwardRequest.newBuilder()
-            .setTargetNodeId(targetNodeId)
+            .setTargetNodeId(target.id())
             .setMethodId(method.id())
             .setRequest(request.toByteString())
             .setTimeoutMillis((int) Math.min(timeout.toMillis(), Integer.MAX_VALUE))

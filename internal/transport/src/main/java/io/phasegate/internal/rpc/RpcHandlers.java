@@ -1,6 +1,5 @@
 package io.phasegate.internal.rpc;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
@@ -119,9 +118,9 @@ public final class RpcHandlers {
   public record Binding<Q extends MessageLite, R extends MessageLite>(
       RpcMethod<Q, R> method, BiFunction<Peer, Q, CompletableFuture<R>> handler) {
     /** Parses {@code body} and runs the handler. Every error is reported through the future. */
-    public CompletableFuture<R> invokeHandler(Peer peer, CodedInputStream body) {
+    public CompletableFuture<R> invokeHandler(Peer peer, MessageBody body) {
       try {
-        return handleRequest(peer, method.requestParser().parseFrom(body));
+        return handleRequest(peer, body.parseMessage(method.requestParser()));
       } catch (InvalidProtocolBufferException e) {
         return CompletableFuture.failedFuture(
             new PhasegateException(

@@ -1,7 +1,6 @@
 package io.phasegate.internal.rpc;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -59,14 +58,14 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
   /** Returns a future that holds the response in {@code body}, or has failed if it is malformed. */
   public CompletableFuture<R> parseResponse(ByteString body) {
     CompletableFuture<R> response = new CompletableFuture<>();
-    completeCall(response, body.newCodedInput());
+    completeCall(response, MessageBody.copyFrom(body));
     return response;
   }
 
   /** Completes {@code call} with the response in {@code body}, for use by transports. */
-  public void completeCall(CompletableFuture<R> call, CodedInputStream body) {
+  public void completeCall(CompletableFuture<R> call, MessageBody body) {
     try {
-      call.complete(responseParser.parseFrom(body));
+      call.complete(body.parseMessage(responseParser));
     } catch (InvalidProtocolBufferException e) {
       call.completeExceptionally(
           PhasegateException.createUnknownOutcome(

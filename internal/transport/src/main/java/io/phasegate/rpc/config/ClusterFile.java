@@ -59,6 +59,7 @@ public final class ClusterFile {
                 coordinator.hookUrl(),
                 toSection(coordinator.hookKubernetes()),
                 coordinator.minBackfillConcurrency(),
+                coordinator.repairDelay(),
                 coordinator.nodes()),
             toSection(cluster.stores().get(StoreKind.TABLE)),
             toSection(cluster.stores().get(StoreKind.QUEUE)),
@@ -76,7 +77,8 @@ public final class ClusterFile {
             store.shardCount(),
             store.replicaCount(),
             (ObjectNode) store.options(),
-            store.nodes());
+            store.nodes(),
+            store.addedNodes().isEmpty() ? null : store.addedNodes());
   }
 
   private static @Nullable KubernetesSection toSection(@Nullable KubernetesConfig hook) {
@@ -127,6 +129,7 @@ public final class ClusterFile {
       @Nullable String hookUrl,
       @Nullable KubernetesSection hookKubernetes,
       @Nullable Double minBackfillConcurrency,
+      @Nullable Duration repairDelay,
       @Nullable List<NodeConfig> nodes) {
     CoordinatorConfig toConfig(Path file) {
       return new CoordinatorConfig(
@@ -137,7 +140,8 @@ public final class ClusterFile {
           hookUrl,
           requireNonNullElse(
               minBackfillConcurrency, CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY),
-          hookKubernetes == null ? null : hookKubernetes.toConfig(file));
+          hookKubernetes == null ? null : hookKubernetes.toConfig(file),
+          requireNonNullElse(repairDelay, CoordinatorConfig.DEFAULT_REPAIR_DELAY));
     }
   }
 
@@ -160,7 +164,8 @@ public final class ClusterFile {
       @Nullable Integer shards,
       @Nullable Integer replicas,
       @Nullable ObjectNode options,
-      @Nullable List<NodeConfig> nodes) {
+      @Nullable List<NodeConfig> nodes,
+      @Nullable List<NodeConfig> addedNodes) {
     StoreConfig toConfig(StoreKind kind) {
       List<NodeConfig> storeNodes = getItems("nodes", nodes);
       int nodeCount = Math.max(1, storeNodes.size());
@@ -175,7 +180,8 @@ public final class ClusterFile {
           requireNonNullElse(shards, Math.max(1, defaultShardCount)),
           replicaCount,
           storeNodes,
-          requireNonNullElse(options, JsonNodeFactory.instance.objectNode()));
+          requireNonNullElse(options, JsonNodeFactory.instance.objectNode()),
+          getItems("addedNodes", addedNodes));
     }
   }
 

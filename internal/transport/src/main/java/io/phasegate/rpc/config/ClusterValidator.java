@@ -18,12 +18,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Checks the values of a cluster file. Store options are checked by the store's implementation. */
 final class ClusterValidator {
   private static final int MAX_SHARD_COUNT = 16_384;
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(50);
   private static final Duration MIN_SESSION_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration MIN_REPAIR_DELAY = Duration.ofSeconds(5);
 
   private ClusterValidator() {}
 
@@ -48,8 +51,12 @@ final class ClusterValidator {
     checkSetting(
         coordinator.hookCommand().isEmpty() || coordinator.hookUrl() == null,
         "coordinator.hookCommand and coordinator.hookUrl exclude each other");
+    checkSetting(
+        coordinator.repairDelay().compareTo(MIN_REPAIR_DELAY) >= 0,
+        "coordinator.repairDelay=%dms is below %dms"
+            .formatted(coordinator.repairDelay().toMillis(), MIN_REPAIR_DELAY.toMillis()));
     validateKubernetesHook(coordinator);
-    cluster.stores().values().forEach(store -> nodes.addAll(store.nodes()));
+    cluster.stores().values().forEach(store -> nodes.addAll(store.listAllNodes()));
     nodes.addAll(cluster.relay().nodes());
     validateNodes(nodes, cluster.tlsDirectory() != null);
     cluster.stores().forEach(ClusterValidator::validateStore);
@@ -130,6 +137,10 @@ final class ClusterValidator {
   private static void validateStore(StoreKind kind, StoreConfig store) {
     String section = kind.name().toLowerCase(Locale.ROOT);
     int nodeCount = store.nodes().size();
+    checkSetting(
+        store.addedNodes().isEmpty()
+            || (store.type().equals(StoreConfig.BUILT_IN) && store.replicaCount() >= 3),
+        section + ".addedNodes needs a built-in store with replicas of 3 or 5");
     if (!store.type().equals(StoreConfig.BUILT_IN)) {
       checkSetting(
           nodeCount == 0,
@@ -160,21 +171,27 @@ final class ClusterValidator {
             + store.replicaCount()
             + " for each of shards="
             + store.shardCount());
-    if (countHosts(store.nodes()) >= store.replicaCount()) {
+    checkSpread(section, store, "host", node -> node.address().host());
+    checkSpread(section, store, "zone", NodeConfig::resolveZone);
+  }
+
+  private static void checkSpread(
+      String section,
+      StoreConfig store,
+      String domainName,
+      Function<NodeConfig, String> domainGetter) {
+    if (store.nodes().stream().map(domainGetter).distinct().count() >= store.replicaCount()) {
       for (int shard = 0; shard < store.shardCount(); shard++) {
         List<NodeConfig> replicas = store.getReplicas(shard);
         checkSetting(
-            countHosts(replicas) == store.replicaCount(),
+            replicas.stream().map(domainGetter).distinct().count() == store.replicaCount(),
             section
                 + " nodes "
                 + replicas.stream().map(NodeConfig::id).toList()
-                + " hold replicas of one shard and share a host; list the nodes so that neighbours are on different hosts");
+                + " hold replicas of one shard and share a %1$s; list the nodes so that neighbours have different %1$ss"
+                    .formatted(domainName));
       }
     }
-  }
-
-  private static long countHosts(List<NodeConfig> nodes) {
-    return nodes.stream().map(node -> node.address().host()).distinct().count();
   }
 
   private static void checkReplicaCount(String name, int count) {

@@ -18,29 +18,51 @@ final class AdmissionControl {
 
   private static final long MAX_BYTES = 128 << 20;
 
-  private final Map<Priority, AtomicLong> usedBytes = new EnumMap<>(Priority.class);
-  private final Map<Priority, AtomicLong> queuedResponseBytes = new EnumMap<>(Priority.class);
+  /** The requests of all connections may take this much, so that one leaves room for the others. */
+  private static final long MAX_SHARED_BYTES = MAX_BYTES * 3 / 2;
 
-  AdmissionControl() {
+  private final Map<Priority, AtomicLong> usedBytes = createCounters();
+  private final Map<Priority, AtomicLong> queuedResponseBytes = createCounters();
+
+  private static Map<Priority, AtomicLong> createCounters() {
+    Map<Priority, AtomicLong> counters = new EnumMap<>(Priority.class);
     for (Priority priority : Priority.values()) {
-      usedBytes.put(priority, new AtomicLong());
-      queuedResponseBytes.put(priority, new AtomicLong());
+      counters.put(priority, new AtomicLong());
     }
+    return counters;
   }
 
-  /**
-   * Reserves memory for a request and returns the action that releases it, or throws OVERLOADED.
-   */
-  Runnable admitRequest(Priority priority, int bodyBytes) {
-    AtomicLong counter = Objects.requireNonNull(usedBytes.get(priority));
-    int requestBytes = bodyBytes + REQUEST_OVERHEAD_BYTES;
-    if (counter.addAndGet(requestBytes) > MAX_BYTES) {
-      counter.addAndGet(-requestBytes);
-      throw new PhasegateException(
-          ErrorCode.OVERLOADED,
-          "requests of priority=" + priority + " in progress exceed maxBytes=" + MAX_BYTES);
+  Share createShare() {
+    return new Share();
+  }
+
+  /** The requests of one connection, which may take twice the memory that is still free. */
+  final class Share {
+    private final Map<Priority, AtomicLong> ownBytes = createCounters();
+
+    /**
+     * Reserves memory for a request and returns the action that releases it, or throws OVERLOADED.
+     */
+    Runnable admitRequest(Priority priority, int bodyBytes) {
+      AtomicLong total = Objects.requireNonNull(usedBytes.get(priority));
+      AtomicLong own = Objects.requireNonNull(ownBytes.get(priority));
+      int requestBytes = bodyBytes + REQUEST_OVERHEAD_BYTES;
+      Runnable release =
+          () -> {
+            total.addAndGet(-requestBytes);
+            own.addAndGet(-requestBytes);
+          };
+      if (own.addAndGet(requestBytes) > 2 * (MAX_SHARED_BYTES - total.addAndGet(requestBytes))) {
+        release.run();
+        throw new PhasegateException(
+            ErrorCode.OVERLOADED,
+            "this connection's requests of priority="
+                + priority
+                + " in progress exceed its share of maxBytes="
+                + MAX_BYTES);
+      }
+      return release;
     }
-    return () -> counter.addAndGet(-requestBytes);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.phasegate.rpc.netty;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,6 +8,7 @@ import io.netty.util.concurrent.Future;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.internal.rpc.LocalIdentity;
+import io.phasegate.internal.rpc.MessageBody;
 import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
@@ -166,7 +166,7 @@ final class ClientConnection extends Connection {
   }
 
   @Override
-  void handleResponse(Frame.Header header, CodedInputStream body) {
+  void handleResponse(Frame.Header header, MessageBody body) {
     silent = false;
     PhasegateException failure = header.type() == Frame.FAILURE ? parseFailure(body) : null;
     PendingCall<?> call = pendingCalls.remove(header.callId());
@@ -181,9 +181,9 @@ final class ClientConnection extends Connection {
     }
   }
 
-  private static PhasegateException parseFailure(CodedInputStream body) {
+  private static PhasegateException parseFailure(MessageBody body) {
     try {
-      return new PhasegateException(Failure.parser().parseFrom(body));
+      return new PhasegateException(body.parseMessage(Failure.parser()));
     } catch (InvalidProtocolBufferException e) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "malformed failure frame: " + e.getMessage());

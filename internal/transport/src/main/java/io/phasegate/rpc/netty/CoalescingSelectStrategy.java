@@ -17,13 +17,28 @@ final class CoalescingSelectStrategy implements SelectStrategy {
   private static final int BURST_WAKEUP_COUNT = 12;
 
   private final BatchPolicy policy;
+  private final long minIntervalNanos;
   private long intervalEndNanos = System.nanoTime();
 
   /** Advances by the policy's interval at each wake-up, as in a token bucket. */
   private long nextTokenNanos = intervalEndNanos;
 
-  CoalescingSelectStrategy(BatchPolicy policy) {
+  private CoalescingSelectStrategy(BatchPolicy policy, long minIntervalNanos) {
     this.policy = policy;
+    this.minIntervalNanos = minIntervalNanos;
+  }
+
+  /** Keeps the interval between any two wake-ups, so that a process's calls form batches. */
+  static CoalescingSelectStrategy createForSender(BatchPolicy policy) {
+    return new CoalescingSelectStrategy(policy, MIN_INTERVAL_NANOS);
+  }
+
+  /**
+   * Limits only the mean rate of wake-ups. A store's requests arrive as batches, so a sleep after
+   * each would collect nothing, and delay the next (journal/foreground-latency.md).
+   */
+  static CoalescingSelectStrategy createForStore() {
+    return new CoalescingSelectStrategy(() -> MIN_INTERVAL_NANOS, /* minIntervalNanos= */ 0);
   }
 
   @Override
@@ -43,7 +58,7 @@ final class CoalescingSelectStrategy implements SelectStrategy {
         Math.max(-BURST_WAKEUP_COUNT * batchNanos, Math.min(0, nextTokenNanos - nowNanos))
             + batchNanos;
     nextTokenNanos = nowNanos + delayNanos;
-    intervalEndNanos = nowNanos + Math.max(MIN_INTERVAL_NANOS, delayNanos);
+    intervalEndNanos = nowNanos + Math.max(minIntervalNanos, delayNanos);
     return readyCount > 0 ? readyCount : SELECT;
   }
 }

@@ -1,6 +1,5 @@
 package io.phasegate.rpc.netty;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -13,8 +12,11 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.rpc.BackgroundThreads;
 import io.phasegate.internal.rpc.LocalIdentity;
+import io.phasegate.internal.rpc.MessageBody;
 import io.phasegate.internal.rpc.Peer;
+import io.phasegate.internal.rpc.PeerRefusals;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.internal.rpc.RpcMethod;
@@ -41,12 +43,15 @@ class Connection extends ByteToMessageDecoder implements Peer {
   final FrameWriter writer;
   private final RpcHandlers handlers;
   private final AdmissionControl admissionControl;
+  private final AdmissionControl.Share memoryShare;
+  private final LoadShedder.Share passShare = new LoadShedder.Share();
   private final Executor backgroundExecutor;
   private final EventLoop bulkEventLoop;
   private final ReadThrottle readThrottle;
   private final PeerIdentityCheck identityCheck;
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
   private boolean hasReceivedFrame;
+  private boolean isBulk;
   private boolean changingEventLoop;
   private volatile Set<Role> roles;
   private volatile @Nullable String localCloseReason;
@@ -64,6 +69,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
     this.backgroundExecutor = backgroundExecutor;
     this.handlers = handlers;
     this.admissionControl = admissionControl;
+    this.memoryShare = admissionControl.createShare();
     this.writer = new FrameWriter(channel);
     this.readThrottle = new ReadThrottle(channel, () -> decodeFrames(internalBuffer()));
     this.roles =
@@ -87,6 +93,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
 
   @Override
   protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    BackgroundThreads.yieldIfDue();
     decodeFrames(input);
   }
 
@@ -100,18 +107,19 @@ class Connection extends ByteToMessageDecoder implements Peer {
         if (input.readableBytes() < Frame.HEADER_BYTES + header.bodyBytes()) {
           return;
         }
-        CodedInputStream body =
-            CodedInputStream.newInstance(
+        MessageBody body =
+            new MessageBody(
                 ByteBufUtil.getBytes(
-                    input, input.readerIndex() + Frame.HEADER_BYTES, header.bodyBytes()));
+                    input, input.readerIndex() + Frame.HEADER_BYTES, header.bodyBytes()),
+                /* isAliased= */ isBulk);
         input.skipBytes(Frame.HEADER_BYTES + header.bodyBytes());
+        BackgroundThreads.yieldIfDue();
         if (header.type() == Frame.REQUEST || header.type() == Frame.ONE_WAY) {
           handleRequest(header, body);
         } else if (header.type() == Frame.HELLO) {
           identityCheck.readHello(body);
-          if (header.methodId() == Frame.BULK_HELLO_ID
-              && !hasReceivedFrame
-              && !bulkEventLoop.inEventLoop()) {
+          isBulk = header.methodId() == Frame.BULK_HELLO_ID;
+          if (isBulk && !hasReceivedFrame && !bulkEventLoop.inEventLoop()) {
             moveToBulkEventLoop();
           }
         } else {
@@ -156,22 +164,22 @@ class Connection extends ByteToMessageDecoder implements Peer {
   }
 
   /** Handles a RESPONSE or FAILURE frame, which only a client can receive. */
-  void handleResponse(Frame.Header header, CodedInputStream body) {
+  void handleResponse(Frame.Header header, MessageBody body) {
     throw new PhasegateException(
         ErrorCode.INVALID_ARGUMENT,
         "malformed frame: a server does not accept frameType=" + header.type());
   }
 
-  private void handleRequest(Frame.Header header, CodedInputStream body) {
+  private void handleRequest(Frame.Header header, MessageBody body) {
     readThrottle.paceRequest();
     try {
       identityCheck.checkPeer();
       RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
       if (binding.method().priority() == Priority.FOREGROUND) {
-        LoadShedder.getForCurrentThread().admitRequest();
+        LoadShedder.getForCurrentThread().admitRequest(passShare, header.bodyBytes());
       }
       Runnable releaseMemory =
-          admissionControl.admitRequest(binding.method().priority(), header.bodyBytes());
+          memoryShare.admitRequest(binding.method().priority(), header.bodyBytes());
       Runnable invocation = () -> invokeHandler(binding, header, body, releaseMemory);
       if (binding.method().priority() == Priority.BACKGROUND) {
         NettyTransport.submitTask(backgroundExecutor, invocation);
@@ -186,7 +194,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   private void invokeHandler(
       RpcHandlers.Binding<?, ?> binding,
       Frame.Header header,
-      CodedInputStream body,
+      MessageBody body,
       Runnable releaseMemory) {
     CompletableFuture<? extends MessageLite> result = binding.invokeHandler(this, body);
     if (binding.method().priority() == Priority.FOREGROUND
@@ -304,7 +312,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
 
   final void closeWithError(Throwable error) {
     if (localCloseReason == null && !closeReason.isDone()) {
-      localCloseReason = Objects.requireNonNullElse(error.getMessage(), error.toString());
+      localCloseReason = PeerRefusals.describeCloseReason(error);
       LOGGER.debug("The connection to address={} failed", channel.remoteAddress(), error);
     }
     channel.close();

@@ -8,7 +8,7 @@ import io.phasegate.protocol.ErrorCode;
 
 /** An outgoing frame. docs/protocol.md describes the layout. */
 final class Frame {
-  static final byte WIRE_VERSION = 5;
+  static final byte WIRE_VERSION = 6;
   static final byte REQUEST = 1;
   static final byte ONE_WAY = 2;
   static final byte RESPONSE = 3;
@@ -57,7 +57,8 @@ final class Frame {
             "malformed frame: wireVersion="
                 + buffer.getUnsignedByte(index)
                 + " is not the supported version "
-                + WIRE_VERSION);
+                + WIRE_VERSION
+                + "; release 0.3.0 and earlier ones cannot run beside this one");
       }
       byte type = buffer.getByte(index + 1);
       if (type < REQUEST || type > HELLO) {

@@ -5,6 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.WriteBufferWaterMark;
+import io.phasegate.internal.rpc.BackgroundThreads;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,11 @@ final class FrameWriter {
   private static final AtomicLong TOTAL_UNSENT_BYTES = new AtomicLong();
   private static final int BUFFER_BYTES = 8 << 10;
 
+  /** The kernel sends a socket's bytes in the calling thread, which cannot yield meanwhile. */
+  static final int BACKGROUND_SLICE_BYTES = 128 << 10;
+
   private final Channel channel;
+  private final Deque<ByteBuf> filledBuffers = new ArrayDeque<>(1);
   private @Nullable ByteBuf buffer;
   private boolean flushScheduled;
 
@@ -38,8 +45,12 @@ final class FrameWriter {
 
   void writeFrame(Frame frame, int callId) {
     int frameBytes = frame.getSize();
-    if (buffer == null || buffer.writableBytes() < frameBytes) {
+    // A write can resume reading, and so queue another frame.
+    while (buffer != null && buffer.writableBytes() < frameBytes) {
       writeBuffer();
+    }
+    if (buffer == null) {
+      BackgroundThreads.yieldIfDue();
       buffer = channel.alloc().ioBuffer(Math.max(BUFFER_BYTES, frameBytes));
     }
     frame.writeTo(buffer, callId);
@@ -52,6 +63,10 @@ final class FrameWriter {
   void flush() {
     flushScheduled = false;
     writeBuffer();
+    flushChannel();
+  }
+
+  private void flushChannel() {
     // Netty fails a flush before the socket is connected; ClientConnection flushes at that point.
     if (channel.isActive()) {
       channel.flush();
@@ -59,22 +74,35 @@ final class FrameWriter {
   }
 
   private void writeBuffer() {
-    ByteBuf filledBuffer = buffer;
-    buffer = null;
-    if (filledBuffer != null) {
-      int byteCount = filledBuffer.readableBytes();
-      channel
-          .config()
-          .setWriteBufferWaterMark(
-              TOTAL_UNSENT_BYTES.addAndGet(byteCount) > MAX_TOTAL_UNSENT_BYTES
-                  ? REDUCED_LIMIT
-                  : DEFAULT_LIMIT);
-      ChannelFuture write = channel.write(filledBuffer);
-      write.addListener(unused -> TOTAL_UNSENT_BYTES.addAndGet(-byteCount));
-      // Before the socket is connected, the connection attempt reports the more specific error.
-      if (channel.isActive()) {
-        write.addListener((ChannelFutureListener) Connection::reportError);
+    if (buffer != null) {
+      filledBuffers.add(buffer);
+      buffer = null;
+    }
+    while (!filledBuffers.isEmpty()) {
+      if (filledBuffers.element().readableBytes() > BACKGROUND_SLICE_BYTES
+          && BackgroundThreads.isBackgroundThread()) {
+        writeBytes(filledBuffers.element().readRetainedSlice(BACKGROUND_SLICE_BYTES));
+        flushChannel();
+        BackgroundThreads.yieldIfDue();
+      } else {
+        writeBytes(filledBuffers.remove());
       }
+    }
+  }
+
+  private void writeBytes(ByteBuf bytes) {
+    int byteCount = bytes.readableBytes();
+    channel
+        .config()
+        .setWriteBufferWaterMark(
+            TOTAL_UNSENT_BYTES.addAndGet(byteCount) > MAX_TOTAL_UNSENT_BYTES
+                ? REDUCED_LIMIT
+                : DEFAULT_LIMIT);
+    ChannelFuture write = channel.write(bytes);
+    write.addListener(unused -> TOTAL_UNSENT_BYTES.addAndGet(-byteCount));
+    // Before the socket is connected, the connection attempt reports the more specific error.
+    if (channel.isActive()) {
+      write.addListener((ChannelFutureListener) Connection::reportError);
     }
   }
 }

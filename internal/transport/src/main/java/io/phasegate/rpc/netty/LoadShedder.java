@@ -19,6 +19,18 @@ final class LoadShedder {
 
   private static final long MAX_CPU_MILLIS = 50;
 
+  /**
+   * A connection that sends no more than this in a pass is served for twice as long. Otherwise a
+   * busy one that is read first would have all its requests refused.
+   */
+  private static final long LIGHT_SHARE_BYTES = 4 << 10;
+
+  /** What one connection has sent in a pass. */
+  static final class Share {
+    private long passNumber;
+    private long byteCount;
+  }
+
   private static final FastThreadLocal<LoadShedder> INSTANCES =
       new FastThreadLocal<>() {
         @Override
@@ -30,12 +42,17 @@ final class LoadShedder {
   private final LongSupplier cpuClock;
   private final Runnable endPass;
   private boolean passOpen;
+  private long passNumber;
   private long passBytes;
   private long startCpuNanos;
 
   LoadShedder(LongSupplier cpuClock) {
     this.cpuClock = cpuClock;
-    this.endPass = () -> passOpen = false;
+    this.endPass =
+        () -> {
+          passOpen = false;
+          passNumber++;
+        };
   }
 
   static LoadShedder getForCurrentThread() {
@@ -43,9 +60,11 @@ final class LoadShedder {
   }
 
   /** Throws OVERLOADED if this pass has served enough. */
-  void admitRequest() {
+  void admitRequest(Share share, int bodyBytes) {
+    share.byteCount = (share.passNumber == passNumber ? share.byteCount : 0) + bodyBytes;
+    share.passNumber = passNumber;
     if (passOpen && passBytes >= UNMEASURED_BYTES) {
-      checkCpuTime();
+      checkCpuTime(share.byteCount <= LIGHT_SHARE_BYTES ? 2 * MAX_CPU_MILLIS : MAX_CPU_MILLIS);
     }
   }
 
@@ -61,14 +80,14 @@ final class LoadShedder {
     passBytes += bodyBytes;
   }
 
-  private void checkCpuTime() {
+  private void checkCpuTime(long maxCpuMillis) {
     long cpuNanos = cpuClock.getAsLong();
     if (startCpuNanos == 0) {
       startCpuNanos = cpuNanos;
-    } else if (cpuNanos - startCpuNanos > MAX_CPU_MILLIS * 1_000_000) {
+    } else if (cpuNanos - startCpuNanos > maxCpuMillis * 1_000_000) {
       throw new PhasegateException(
           ErrorCode.OVERLOADED,
-          "the requests that wait for an I/O thread exceed maxCpuMillis=" + MAX_CPU_MILLIS);
+          "the requests that wait for an I/O thread exceed maxCpuMillis=" + maxCpuMillis);
     }
   }
 }

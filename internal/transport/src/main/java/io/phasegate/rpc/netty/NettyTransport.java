@@ -1,5 +1,6 @@
 package io.phasegate.rpc.netty;
 
+import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
@@ -11,6 +12,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -31,13 +33,18 @@ import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.internal.config.KnownPlacement;
 import io.phasegate.internal.rpc.BackgroundThreadFactory;
+import io.phasegate.internal.rpc.ForwardingTransport;
+import io.phasegate.internal.rpc.IoThreadFactory;
 import io.phasegate.internal.rpc.Listener;
 import io.phasegate.internal.rpc.LocalIdentity;
 import io.phasegate.internal.rpc.Loopback;
+import io.phasegate.internal.rpc.Peer;
 import io.phasegate.internal.rpc.ProbeResult;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.rpc.RpcHandlers;
+import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.rpc.tls.TlsCredentials;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
@@ -63,11 +70,13 @@ public final class NettyTransport implements Transport {
   private static final int BACKGROUND_THREAD_COUNT = 2;
   private static final boolean EPOLL = Epoll.isAvailable();
 
+  private final KnownPlacement placement = new KnownPlacement();
   private final EventLoopGroup eventLoops;
 
   /** Serves the connections of background calls, whose large frames would delay other requests. */
   private final EventLoopGroup bulkEventLoops;
 
+  private final EventLoopGroup controlEventLoops;
   private final boolean opensBulkConnections;
   private final List<EventLoop> loopsByIndex;
   private final IoThreadSelector threadSelector;
@@ -93,7 +102,7 @@ public final class NettyTransport implements Transport {
     this(
         threadCount,
         credentials,
-        BatchPolicy.NONE,
+        () -> CoalescingSelectStrategy.createForSender(BatchPolicy.NONE),
         List.of(),
         LocalIdentity.UNKNOWN,
         /* opensBulkConnections= */ true);
@@ -102,7 +111,7 @@ public final class NettyTransport implements Transport {
   private NettyTransport(
       int threadCount,
       @Nullable TlsCredentials credentials,
-      BatchPolicy batchPolicy,
+      SelectStrategyFactory selectStrategies,
       List<List<Address>> affinityGroups,
       LocalIdentity identity,
       boolean opensBulkConnections) {
@@ -112,17 +121,18 @@ public final class NettyTransport implements Transport {
     this.eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
-            new DefaultThreadFactory("phasegate-io", true),
-            EPOLL
-                ? EpollIoHandler.newFactory(0, () -> new CoalescingSelectStrategy(batchPolicy))
-                : NioIoHandler.newFactory());
-    this.bulkEventLoops =
-        new MultiThreadIoEventLoopGroup(
-            1,
-            new DefaultThreadFactory("phasegate-bulk-io", true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            new IoThreadFactory(),
+            EPOLL ? EpollIoHandler.newFactory(0, selectStrategies) : NioIoHandler.newFactory());
+    this.bulkEventLoops = createSingleLoop(new BackgroundThreadFactory("phasegate-bulk-io"));
+    this.controlEventLoops =
+        createSingleLoop(new DefaultThreadFactory("phasegate-control-io", /* daemon= */ true));
     this.loopsByIndex = Stream.generate(eventLoops::next).limit(threadCount).toList();
     this.threadSelector = new IoThreadSelector(threadCount, affinityGroups);
+  }
+
+  private static EventLoopGroup createSingleLoop(DefaultThreadFactory threadFactory) {
+    return new MultiThreadIoEventLoopGroup(
+        1, threadFactory, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Creates a transport with the certificate of {@code role}, if {@code cluster} uses TLS. */
@@ -131,7 +141,7 @@ public final class NettyTransport implements Transport {
     return new NettyTransport(
         threadCount,
         tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
-        role == Role.APPLICATION ? BatchPolicy.fromConfig(cluster.relay()) : BatchPolicy.NONE,
+        createSelectStrategies(cluster, role),
         role == Role.APPLICATION ? cluster.listQuorumGroups() : List.of(),
         LocalIdentity.fromConfig(cluster),
         /* opensBulkConnections= */ true);
@@ -144,13 +154,25 @@ public final class NettyTransport implements Transport {
         threadCount,
         tlsDirectory == null
             ? null
-            : TlsCredentials.load(tlsDirectory, Role.NODE)
+            : TlsCredentials.load(tlsDirectory, Role.RELAY)
                 .withClientCertificate(TlsCredentials.load(tlsDirectory, Role.APPLICATION)),
-        BatchPolicy.fromConfig(cluster.relay()),
+        createSelectStrategies(cluster, Role.RELAY),
         List.of(),
         LocalIdentity.fromConfig(cluster),
         // A relay exists to bound the connections of each store node.
         /* opensBulkConnections= */ false);
+  }
+
+  private static SelectStrategyFactory createSelectStrategies(ClusterConfig cluster, Role role) {
+    return switch (role) {
+      case TABLE, QUEUE, CACHE -> CoalescingSelectStrategy::createForStore;
+      case APPLICATION, RELAY -> {
+        BatchPolicy policy = BatchPolicy.fromConfig(cluster.relay());
+        yield () -> CoalescingSelectStrategy.createForSender(policy);
+      }
+      case COORDINATOR, OPERATOR ->
+          () -> CoalescingSelectStrategy.createForSender(BatchPolicy.NONE);
+    };
   }
 
   /** Returns whether the current thread serves sockets, and so must not block. */
@@ -169,6 +191,21 @@ public final class NettyTransport implements Transport {
         opensBulkConnections
             ? new ReconnectingChannel(this, bulkEventLoops.next(), address)
             : null);
+  }
+
+  @Internal
+  @Override
+  public Transport getControlTransport() {
+    EventLoop loop = controlEventLoops.next();
+    return new ForwardingTransport(this) {
+      @Override
+      public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
+        return new ReconnectingChannel(NettyTransport.this, loop, address, pushHandlers, null);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Internal
@@ -200,6 +237,13 @@ public final class NettyTransport implements Transport {
                       bulkEventLoops.next(),
                       this::getIdentity));
         });
+  }
+
+  @Internal
+  @Override
+  public <Q extends MessageLite> void sendToAll(
+      List<Peer> peers, RpcMethod<Q, ?> method, Q message) {
+    Broadcasts.sendFrame(peers, new Frame(Frame.ONE_WAY, method.id(), message));
   }
 
   @Internal
@@ -351,16 +395,26 @@ public final class NettyTransport implements Transport {
 
   private void awaitOutsideEventLoop(Future<?> future) {
     for (EventExecutor eventLoop : eventLoops) {
-      if (eventLoop.inEventLoop() || bulkEventLoops.next().inEventLoop()) {
+      if (eventLoop.inEventLoop()
+          || bulkEventLoops.next().inEventLoop()
+          || controlEventLoops.next().inEventLoop()) {
         return;
       }
     }
     future.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
+  @Internal
+  @Override
+  public KnownPlacement getPlacement() {
+    return placement;
+  }
+
   @Override
   public void close() {
     resolvers.close();
+    awaitOutsideEventLoop(
+        controlEventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     backgroundExecutors.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     awaitOutsideEventLoop(
         bulkEventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));

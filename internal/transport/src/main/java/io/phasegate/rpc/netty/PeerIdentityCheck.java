@@ -1,9 +1,9 @@
 package io.phasegate.rpc.netty;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.rpc.LocalIdentity;
+import io.phasegate.internal.rpc.MessageBody;
 import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.ErrorCode;
 import java.util.Optional;
@@ -20,9 +20,9 @@ final class PeerIdentityCheck {
     this.localIdentity = localIdentity;
   }
 
-  void readHello(CodedInputStream body) {
+  void readHello(MessageBody body) {
     try {
-      peerIdentity = ClusterIdentity.parser().parseFrom(body);
+      peerIdentity = body.parseMessage(ClusterIdentity.parser());
       matchedIdentity = null;
     } catch (InvalidProtocolBufferException e) {
       throw new PhasegateException(

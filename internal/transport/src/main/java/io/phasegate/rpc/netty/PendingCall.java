@@ -1,8 +1,8 @@
 package io.phasegate.rpc.netty;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.rpc.MessageBody;
 import io.phasegate.internal.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +19,7 @@ final class PendingCall<R extends MessageLite> {
     this.timeout = timeout;
   }
 
-  void completeCall(CodedInputStream body) {
+  void completeCall(MessageBody body) {
     method.completeCall(result, body);
   }
 

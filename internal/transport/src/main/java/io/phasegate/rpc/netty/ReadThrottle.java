@@ -24,7 +24,7 @@ final class ReadThrottle {
   }
 
   void recordAcceptedRequest() {
-    pacer.recordAcceptedRequest();
+    pacer.recordAcceptedRequest(System.nanoTime());
   }
 
   void recordStaleRequest() {

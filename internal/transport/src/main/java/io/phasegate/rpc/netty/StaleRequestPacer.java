@@ -2,13 +2,22 @@ package io.phasegate.rpc.netty;
 
 /**
  * Paces a connection whose requests are mostly refused as stale. A token bucket lets a healthy
- * client's burst of refusals pass. Accepted requests also add tokens, which spares a relay's
- * connection that one stale process shares with others. Not thread-safe.
+ * client's burst of refusals pass. Accepted requests earn more tokens, which spares a busy client's
+ * backlog, and a relay's connection that one stale process shares with others. Not thread-safe.
  */
 final class StaleRequestPacer {
   private static final double MAX_TOKEN_COUNT = 256;
   private static final double TOKENS_PER_NANO = 500 / 1e9;
   private static final double TOKENS_PER_ACCEPTED_REQUEST = 0.5;
+
+  /**
+   * What a busy client can have in flight when a fence arrives. Pacing that backlog would also
+   * delay its link checks, and so the step.
+   */
+  private static final double MAX_EARNED_TOKEN_COUNT = 32_768;
+
+  /** A process that resumes after a pause has no such backlog. */
+  private static final long EARNED_TOKEN_LIFETIME_NANOS = 3_000_000_000L;
 
   /** Pacing ends after this many requests with no refusal, so a sender cannot end it by waiting. */
   private static final int PACED_REQUEST_COUNT = 256;
@@ -22,6 +31,8 @@ final class StaleRequestPacer {
   private static final long MAX_LAG_NANOS = 20_000_000;
 
   private double tokenCount = MAX_TOKEN_COUNT;
+  private double earnedTokenCount;
+  private long lastAcceptedNanos;
   private long lastRefillNanos;
   private long nextRequestNanos;
   private int remainingPacedCount;
@@ -31,18 +42,30 @@ final class StaleRequestPacer {
     nextRequestNanos = nowNanos;
   }
 
-  void recordAcceptedRequest() {
-    tokenCount += TOKENS_PER_ACCEPTED_REQUEST;
+  void recordAcceptedRequest(long nowNanos) {
+    expireEarnedTokens(nowNanos);
+    lastAcceptedNanos = nowNanos;
+    earnedTokenCount =
+        Math.min(MAX_EARNED_TOKEN_COUNT, earnedTokenCount + TOKENS_PER_ACCEPTED_REQUEST);
   }
 
   void recordStaleRequest(long nowNanos) {
     tokenCount =
         Math.min(MAX_TOKEN_COUNT, tokenCount + (nowNanos - lastRefillNanos) * TOKENS_PER_NANO);
     lastRefillNanos = nowNanos;
+    expireEarnedTokens(nowNanos);
     if (tokenCount >= 1) {
       tokenCount--;
+    } else if (earnedTokenCount >= 1) {
+      earnedTokenCount--;
     } else {
       remainingPacedCount = PACED_REQUEST_COUNT;
+    }
+  }
+
+  private void expireEarnedTokens(long nowNanos) {
+    if (nowNanos - lastAcceptedNanos > EARNED_TOKEN_LIFETIME_NANOS) {
+      earnedTokenCount = 0;
     }
   }
 

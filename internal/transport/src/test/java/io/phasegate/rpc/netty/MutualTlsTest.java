@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.StringValue;
 import io.phasegate.core.config.Address;
+import io.phasegate.internal.rpc.PeerRefusals;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.rpc.RpcMethod;
@@ -31,7 +32,7 @@ class MutualTlsTest extends TransportFixture {
   @BeforeEach
   void startNode() throws IOException {
     CertificateAuthority.createCertificates(tlsDirectory);
-    nodeAddress = createRoleTransport(Role.NODE).listen(ANY_PORT, handlers).getAddress();
+    nodeAddress = createRoleTransport(Role.TABLE).listen(ANY_PORT, handlers).getAddress();
   }
 
   @Test
@@ -42,7 +43,7 @@ class MutualTlsTest extends TransportFixture {
     assertThat(
             callMethod(createRoleTransport(Role.COORDINATOR).openChannel(nodeAddress), restricted))
         .succeedsWithin(TIMEOUT);
-    for (Role role : List.of(Role.APPLICATION, Role.NODE, Role.OPERATOR)) {
+    for (Role role : List.of(Role.APPLICATION, Role.TABLE, Role.OPERATOR)) {
       RpcChannel channel = createRoleTransport(role).openChannel(nodeAddress);
       assertThat(assertFailure(callMethod(channel, restricted), ErrorCode.PERMISSION_DENIED))
           .hasMessageContaining("COORDINATOR");
@@ -69,6 +70,22 @@ class MutualTlsTest extends TransportFixture {
   }
 
   @Test
+  void distinguishesAnotherAuthorityFromAnUnreachableNode(@TempDir Path otherDirectory)
+      throws IOException {
+    CertificateAuthority.createCertificates(otherDirectory);
+    Transport client = createTransport(TlsCredentials.load(otherDirectory, Role.TABLE));
+
+    assertThat(
+            assertFailure(callMethod(client.openChannel(nodeAddress), ECHO), ErrorCode.UNAVAILABLE))
+        .matches(PeerRefusals::isRefusal);
+    assertThat(
+            assertFailure(
+                callMethod(createRoleTransport(Role.TABLE).openChannel(ANY_PORT), ECHO),
+                ErrorCode.UNAVAILABLE))
+        .matches(failure -> !PeerRefusals.isRefusal(failure));
+  }
+
+  @Test
   void refusesServerWithApplicationCertificate() {
     Address address = createRoleTransport(Role.APPLICATION).listen(ANY_PORT, handlers).getAddress();
     assertFailure(
@@ -78,9 +95,9 @@ class MutualTlsTest extends TransportFixture {
 
   @Test
   void backgroundCallsUseNeitherEndsForegroundIoThread() {
-    RpcMethod<StringValue, StringValue> blocking = createMethod(2, Priority.CONTROL, Role.NODE);
+    RpcMethod<StringValue, StringValue> blocking = createMethod(2, Priority.CONTROL, Role.TABLE);
     RpcMethod<StringValue, StringValue> background =
-        createMethod(3, Priority.BACKGROUND, Role.NODE);
+        createMethod(3, Priority.BACKGROUND, Role.TABLE);
     CompletableFuture<StringValue> received = new CompletableFuture<>();
     CompletableFuture<StringValue> release = new CompletableFuture<>();
     handlers.register(
@@ -90,7 +107,7 @@ class MutualTlsTest extends TransportFixture {
           return CompletableFuture.completedFuture(release.join());
         });
     handlers.register(background, (peer, request) -> CompletableFuture.completedFuture(request));
-    RpcChannel channel = createRoleTransport(Role.NODE).openChannel(nodeAddress);
+    RpcChannel channel = createRoleTransport(Role.TABLE).openChannel(nodeAddress);
     StringValue batch = StringValue.of("x".repeat(1 << 20));
     assertThat(Stream.generate(() -> channel.call(background, batch, TIMEOUT)).limit(8).toList())
         .allSatisfy(call -> assertThat(call).succeedsWithin(TIMEOUT).isEqualTo(batch));

@@ -33,6 +33,17 @@ class StaleRequestPacerTest {
   }
 
   @Test
+  void passesBacklogOfBusyClientUnlessItHasPaused() {
+    measureDelayMillis(0, 100_000);
+    assertThat(measureDelayMillis(16_000, 0)).isZero();
+
+    nowNanos += 5_000_000_000L;
+    measureDelayMillis(0, 1);
+
+    assertThat(measureDelayMillis(5000, 0)).isGreaterThan(1000);
+  }
+
+  @Test
   void stopsPacingAfterLastStaleRequest() {
     measureDelayMillis(20_000, 0);
 
@@ -47,7 +58,7 @@ class StaleRequestPacerTest {
       if (index < staleCount) {
         pacer.recordStaleRequest(nowNanos);
       } else {
-        pacer.recordAcceptedRequest();
+        pacer.recordAcceptedRequest(nowNanos);
       }
     }
     return (nowNanos - startNanos) / 1_000_000;

@@ -11,11 +11,13 @@ import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.recovery.MemberWitness;
 import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.coordinator.state.FleetStepProgress;
+import io.phasegate.internal.coordinator.state.RegistrationReferences;
 import io.phasegate.internal.coordinator.state.RequestChecks;
 import io.phasegate.internal.membership.AdminMethods;
 import io.phasegate.internal.membership.ExternalServer;
 import io.phasegate.internal.membership.SessionMethods;
 import io.phasegate.internal.membership.SessionSecrets;
+import io.phasegate.internal.membership.WatchMethods;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.DeregisterRequest;
@@ -24,7 +26,10 @@ import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
+import io.phasegate.internal.protocol.SpareAssignment;
+import io.phasegate.internal.protocol.SpareOffer;
 import io.phasegate.internal.rpc.Peer;
+import io.phasegate.internal.rpc.PlacementMethods;
 import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
@@ -36,6 +41,7 @@ import io.phasegate.rpc.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Serves the session and operator methods by passing each request to the replica's loop. */
 final class CoordinatorEndpoint {
@@ -84,6 +90,7 @@ final class CoordinatorEndpoint {
         (peer, nodeId) ->
             replica.queryLeader(leader -> BoolValue.of(leader.isNodeStopped(nodeId.getValue()))));
 
+    handlers.register(PlacementMethods.OFFER_SPARE, (peer, offer) -> handleSpareOffer(offer));
     handlers.register(AdminMethods.EXECUTE, (peer, command) -> executeCommand(command));
     handlers.register(
         AdminMethods.GET_STATUS,
@@ -109,6 +116,12 @@ final class CoordinatorEndpoint {
                     unused ->
                         replica.queryLeader(leader -> leader.getRemovals().checkDiscard(check))));
 
+    handlers.register(
+        WatchMethods.AWAIT_MESSAGES,
+        (peer, request) ->
+            replica
+                .callLeader(leader -> stores.getQueue())
+                .thenCompose(queue -> queue.awaitMessages(request)));
     BackfillEndpoint.register(handlers, replica.getLoop(), () -> replica.getLeader().getBackfill());
   }
 
@@ -116,6 +129,11 @@ final class CoordinatorEndpoint {
   private Leader checkEpoch(Heartbeat heartbeat) {
     Leader leader = replica.getLeader();
     MemberWitness.checkEpoch(leader.getTerm(), heartbeat.getClusterId(), heartbeat.getKnownEpoch());
+    MemberWitness.checkTermCount(
+        leader.getTerm(),
+        heartbeat.getClusterId(),
+        leader.findLostTermCount(heartbeat),
+        replica::restartTerm);
     return leader;
   }
 
@@ -123,16 +141,12 @@ final class CoordinatorEndpoint {
     RequestChecks.checkRegistration(request);
     SessionSecrets.checkSecret(request.getIdentity().getSessionId(), request.getSessionSecret());
     if (request.getKind() == MemberKind.NODE
-        && !peer.hasRole(Role.NODE)
-        && !peer.hasRole(Role.COORDINATOR)) {
+        && Stream.of(Role.values()).filter(Role::isServer).noneMatch(peer::hasRole)) {
       throw new PhasegateException(
-          ErrorCode.PERMISSION_DENIED,
-          "kind=NODE requires a certificate with role NODE or COORDINATOR");
+          ErrorCode.PERMISSION_DENIED, "kind=NODE requires the certificate of a node");
     }
-    LogCommand.Builder command =
-        LogCommand.newBuilder()
-            .setRegister(
-                request.toBuilder().clearSessionSecret().clearKnownEpoch().clearClusterId());
+    RegisterRequest loggedRequest =
+        request.toBuilder().clearSessionSecret().clearKnownEpoch().clearClusterId().build();
     CompletableFuture<?> checked =
         request.getKnownEpoch() == 0
             ? CompletableFuture.allOf()
@@ -143,7 +157,7 @@ final class CoordinatorEndpoint {
                   return request;
                 });
     return checked
-        .thenCompose(unused -> replica.appendCommand(command))
+        .thenCompose(unused -> appendRegistration(loggedRequest))
         .whenComplete(
             (result, error) -> {
               if (error != null && !PhasegateException.from(error).isRetryable()) {
@@ -156,6 +170,28 @@ final class CoordinatorEndpoint {
             })
         .thenCompose(
             result -> replica.callLeader(leader -> leader.handleRegistration(peer, request)));
+  }
+
+  private CompletableFuture<SpareAssignment> handleSpareOffer(SpareOffer offer) {
+    return queryState(state -> state.getUpgrade().isSpareRecorded(offer))
+        .thenCompose(
+            isRecorded ->
+                isRecorded
+                    ? CompletableFuture.completedFuture(AdminResult.getDefaultInstance())
+                    : replica.appendCommand(LogCommand.newBuilder().setSpareOffer(offer)))
+        .thenCompose(
+            unused -> replica.callLeader(leader -> leader.getPlacement().handleOffer(offer)));
+  }
+
+  private CompletableFuture<AdminResult> appendRegistration(RegisterRequest request) {
+    return replica
+        .queryAppliedState(state -> RegistrationReferences.encodeRequest(state, request))
+        .thenCompose(replica::appendCommand)
+        .exceptionallyCompose(
+            error ->
+                PhasegateException.from(error).getCode() == ErrorCode.NOT_FOUND
+                    ? replica.appendCommand(LogCommand.newBuilder().setRegister(request))
+                    : CompletableFuture.failedFuture(error));
   }
 
   private CompletableFuture<Empty> deregisterMember(DeregisterRequest request) {
@@ -171,6 +207,7 @@ final class CoordinatorEndpoint {
     logCommand.setKeepsRecordedBuild(command.hasRecordBuild());
     if (command.hasEvict()) {
       logCommand.addAllEvictedNodeIds(roster.selectNodeIds(command.getEvict()));
+      logCommand.addAllTerminatedNodeIds(roster.selectStoreNodeIds(command.getEvict()));
       servers.stream()
           .map(ExternalServer::id)
           .filter(command.getEvict().getInstance()::equals)
@@ -196,7 +233,26 @@ final class CoordinatorEndpoint {
               })
           .thenCompose(replica::appendCommand);
     } else if (command.hasRemoveQueue()) {
-      return removeQueue(command.getRemoveQueue(), logCommand);
+      QueueName name = command.getRemoveQueue();
+      return runStoreAction(
+          leader -> leader.getRemovals().removeQueue(name),
+          logCommand,
+          "format=%s has no queue=%s".formatted(name.getFormat(), name.getQueue()));
+    } else if (command.hasAddNodes() || command.hasDrainNodes()) {
+      return runStoreAction(
+          leader ->
+              leader
+                  .getPlacement()
+                  .getCommands()
+                  .resolveCommand(command)
+                  .thenApply(
+                      nodes ->
+                          logCommand.setPlacedNodes(nodes).getPlacedNodes().getNodesCount() > 0),
+          logCommand,
+          command.hasAddNodes() ? "the nodes are members" : "the nodes are draining or removed");
+    } else if (command.hasFinishRestore()) {
+      return runStoreAction(
+          Leader::finishRestore, logCommand, "no shard has an unfinished restore");
     } else if (command.hasReplaceCacheReplica()) {
       roster.checkCacheNode(command.getReplaceCacheReplica().getNodeId());
       return queryState(
@@ -227,18 +283,18 @@ final class CoordinatorEndpoint {
         : CompletableFuture.allOf();
   }
 
-  private CompletableFuture<AdminResult> removeQueue(
-      QueueName name, LogCommand.Builder logCommand) {
-    AdminResult unchanged =
-        AdminResult.newBuilder()
-            .setMessage("format=%s has no queue=%s".formatted(name.getFormat(), name.getQueue()))
-            .build();
+  /** Appends {@code logCommand} if {@code action} reports that it has changed a store. */
+  private CompletableFuture<AdminResult> runStoreAction(
+      Function<Leader, CompletableFuture<Boolean>> action,
+      LogCommand.Builder logCommand,
+      String unchangedMessage) {
+    AdminResult unchanged = AdminResult.newBuilder().setMessage(unchangedMessage).build();
     return replica
-        .queryLeader(leader -> leader.getRemovals().removeQueue(name))
-        .thenCompose(removal -> removal)
+        .queryLeader(action)
+        .thenCompose(result -> result)
         .thenCompose(
-            existed ->
-                existed
+            hasChanged ->
+                hasChanged
                     ? replica.appendCommand(logCommand)
                     : CompletableFuture.completedFuture(unchanged));
   }

@@ -8,16 +8,22 @@ import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.coordinator.hook.OrchestratorHook;
 import io.phasegate.internal.coordinator.liveness.ConfiguredNodes;
+import io.phasegate.internal.coordinator.log.CoordinatorSnapshot;
+import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.coordinator.state.FleetStepProgress;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.membership.ClusterDiscovery;
 import io.phasegate.internal.membership.ExternalServer;
 import io.phasegate.internal.membership.NodeMember;
 import io.phasegate.internal.protocol.ClusterDescription;
+import io.phasegate.internal.protocol.GetPlacementRequest;
+import io.phasegate.internal.protocol.PlacementMap;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
+import io.phasegate.internal.rpc.PlacementMethods;
 import io.phasegate.internal.runtime.Disk;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,7 +63,7 @@ public final class CoordinatorNode implements NodeService {
             });
     new CoordinatorEndpoint(
             replica,
-            new ConfiguredNodes(context.cluster()),
+            new ConfiguredNodes(context.cluster(), context.transport().getPlacement()),
             ExternalServer.listServers(context.cluster(), stores),
             stores)
         .registerMethods(context.handlers());
@@ -68,6 +74,16 @@ public final class CoordinatorNode implements NodeService {
             (peer, request) ->
                 replica.queryLeader(
                     leader -> describeCluster(context, leader.getTerm().getState().getSteps())));
+    Function<GetPlacementRequest, PlacementMap> responder =
+        PlacementMethods.createResponder(context);
+    context
+        .handlers()
+        .register(
+            PlacementMethods.GET,
+            (peer, request) ->
+                request.getNeedsLeader()
+                    ? replica.queryLeader(leader -> responder.apply(request))
+                    : CompletableFuture.completedFuture(responder.apply(request)));
     member = NodeMember.start(context);
     host.start();
     member.setReadiness(this::findUnreadyReason);
@@ -109,6 +125,11 @@ public final class CoordinatorNode implements NodeService {
       NodeContext context, Stores stores, Disk disk, OrchestratorHook hook) {
     return new CoordinatorNode(
         context, stores, disk, RaftOptions.DEFAULT, executor -> hook, term -> {});
+  }
+
+  /** Returns the applied state of this replica, also of a follower. */
+  public CompletableFuture<CoordinatorSnapshot> getAppliedState() {
+    return replica.queryAppliedState(CoordinatorState::toSnapshot);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.config.PlacementEntries;
 import io.phasegate.internal.consensus.HeapStateMachine;
 import io.phasegate.internal.consensus.RaftGroup;
 import io.phasegate.internal.consensus.RaftHost;
@@ -48,10 +49,11 @@ final class Replica implements CommandLog {
   private final Stores stores;
   private final RaftHost host;
   private final Function<LeaderTerm, Leader> leaderFactory;
-  private final ReplicatedState replicatedState = new ReplicatedState(this::handleAppliedCommand);
+  private final ReplicatedState replicatedState;
   private final RaftGroup<CompletableFuture<AdminResult>> group;
   private @Nullable Leader leader;
   private long leadershipChangeCount;
+  private PlacementEntries publishedPlacement = PlacementEntries.EMPTY;
 
   /**
    * The poll of a leader that serves before any shard has answered since a restart of all replicas.
@@ -75,6 +77,8 @@ final class Replica implements CommandLog {
     this.stores = stores;
     this.host = host;
     this.leaderFactory = leaderFactory;
+    this.replicatedState =
+        new ReplicatedState(context::checkClusterVersion, this::handleAppliedCommand);
     this.group =
         host.addGroup(
             GROUP_ID,
@@ -86,6 +90,11 @@ final class Replica implements CommandLog {
 
   EventLoop getLoop() {
     return group.getLoop();
+  }
+
+  /** Runs {@code query} on the applied state, which can lag. */
+  <R> CompletableFuture<R> queryAppliedState(Function<CoordinatorState, R> query) {
+    return CompletableFuture.supplyAsync(() -> query.apply(replicatedState.getState()), getLoop());
   }
 
   /** Returns why this replica leads the Raft group but cannot serve. Thread-safe. */
@@ -170,19 +179,38 @@ final class Replica implements CommandLog {
     return copy.getSteps().getCommittedEpoch() > epoch;
   }
 
+  /**
+   * Passes the logged placement to this process's drivers, and to the processes that ask for it.
+   */
+  private void publishPlacement() {
+    PlacementEntries entries = replicatedState.getState().getPlacement().getEntries();
+    if (!entries.equals(publishedPlacement)) {
+      publishedPlacement = entries;
+      context.transport().getPlacement().merge(entries.toMap());
+    }
+  }
+
   private void handleAppliedCommand() {
+    publishPlacement();
     if (startRecoveryId == null && group.isStartConfirmed()) {
       startRecoveryId = replicatedState.getLogRecoveryId();
     }
     if (leader != null && replicatedState.isSuspended()) {
-      handleLeadershipChange(/* isLeader= */ true);
+      restartTerm();
     } else if (leader != null) {
       leader.getTerm().requestEvaluation();
     }
   }
 
+  /** Replaces the leader's services by those of a new term. Call it on the leader's loop. */
+  void restartTerm() {
+    handleLeadershipChange(/* isLeader= */ true);
+  }
+
   private void handleLeadershipChange(boolean isLeader) {
     leadershipChangeCount++;
+    // A restored snapshot may be followed by no command.
+    publishPlacement();
     if (lateFenceEpoch != null) {
       lateFenceEpoch.cancel(/* mayInterruptIfRunning= */ false);
       lateFenceEpoch = null;
@@ -221,7 +249,7 @@ final class Replica implements CommandLog {
     checkFullRestore()
         .thenCompose(
             isFullRestore ->
-                FenceSurvey.readHighestFence(stores, cacheNodes, ownState, isFullRestore))
+                FenceSurvey.readHighestFence(stores, context.cluster(), ownState, isFullRestore))
         .thenAccept(
             result -> {
               recovery.setFence(result.fence());
@@ -333,6 +361,8 @@ final class Replica implements CommandLog {
             LogCommand.newBuilder()
                 .setBeginTerm(Empty.getDefaultInstance())
                 .setMeasuresElapsedTime(true)
+                .setInitialClusterVersion(
+                    context.environment().getClusterVersions().getMaxVersion())
                 .setCluster(identity))
         .whenComplete(
             (result, error) ->

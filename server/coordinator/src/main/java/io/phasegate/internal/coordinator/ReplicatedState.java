@@ -9,15 +9,20 @@ import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Adapts {@link CoordinatorState} to the Raft log and its snapshots. */
 final class ReplicatedState implements HeapStateMachine.State<CompletableFuture<AdminResult>> {
+  private final Consumer<FleetState> stateCheck;
   private final Runnable applyListener;
   private CoordinatorState state = new CoordinatorState();
   private int logRecoveryId;
 
-  ReplicatedState(Runnable applyListener) {
+  /** {@code stateCheck} throws if this build cannot apply commands in a committed state. */
+  ReplicatedState(Consumer<FleetState> stateCheck, Runnable applyListener) {
+    this.stateCheck = stateCheck;
     this.applyListener = applyListener;
   }
 
@@ -47,6 +52,7 @@ final class ReplicatedState implements HeapStateMachine.State<CompletableFuture<
   /** Returns a completed future with the command's result or refusal. */
   @Override
   public CompletableFuture<AdminResult> applyCommand(long index, ByteString command) {
+    AdminResult result;
     try {
       LogCommand parsed = LogCommand.parseFrom(command);
       if (isSuspended() != parsed.hasRecovery()) {
@@ -56,14 +62,16 @@ final class ReplicatedState implements HeapStateMachine.State<CompletableFuture<
                 ? "the coordinator was recovered from older state, and is reading the shards' fences"
                 : "the coordinator needs no recovery");
       }
-      AdminResult result = state.applyCommand(parsed);
-      applyListener.run();
-      return CompletableFuture.completedFuture(result);
+      result = state.applyCommand(parsed);
     } catch (PhasegateException refusal) {
       return CompletableFuture.failedFuture(refusal);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the command at index=" + index + " is malformed", e);
     }
+    // Not a refusal: other replicas can have a build that supports this state.
+    stateCheck.accept(state.getSteps().getCommittedState());
+    applyListener.run();
+    return CompletableFuture.completedFuture(result);
   }
 
   @Override
@@ -74,7 +82,9 @@ final class ReplicatedState implements HeapStateMachine.State<CompletableFuture<
   @Override
   public void restoreState(ByteString serializedState) {
     try {
-      state = new CoordinatorState(CoordinatorSnapshot.parseFrom(serializedState));
+      CoordinatorSnapshot snapshot = CoordinatorSnapshot.parseFrom(serializedState);
+      stateCheck.accept(snapshot.getSteps().getCommittedState());
+      state = new CoordinatorState(snapshot);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("the coordinator's snapshot is malformed", e);
     }

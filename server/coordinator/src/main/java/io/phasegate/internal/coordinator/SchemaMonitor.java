@@ -8,6 +8,7 @@ import io.phasegate.internal.coordinator.log.Operation;
 import io.phasegate.internal.coordinator.log.Proposal;
 import io.phasegate.internal.coordinator.state.AuditLog;
 import io.phasegate.internal.coordinator.state.FleetStepProgress;
+import io.phasegate.internal.coordinator.state.Operations;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.HaltCause;
@@ -97,9 +98,11 @@ final class SchemaMonitor {
 
   private void prepareProposal(Proposal proposal) {
     for (Operation operation : proposal.getOperationsList()) {
-      prepareVersions(
-          operation.getFormat(),
-          proposal.getState().getFormatsOrThrow(operation.getFormat()).getLiveVersionsList());
+      if (Operations.hasChange(operation)) {
+        prepareVersions(
+            operation.getFormat(),
+            proposal.getState().getFormatsOrThrow(operation.getFormat()).getLiveVersionsList());
+      }
     }
   }
 

@@ -77,6 +77,9 @@ final class SqlTableDriver {
                 if (!target.equals(idleTargets.get(table)) && activeTables.add(table)) {
                   callStore(store, table, target);
                 }
+                if (backfillingTables.contains(table)) {
+                  backfill.keepStoreBudget();
+                }
                 if (isUnverified(table) && verifyingTables.add(table)) {
                   verifyTable(store, table);
                 }

@@ -6,6 +6,7 @@ import io.phasegate.internal.coordinator.log.PendingPauses;
 import io.phasegate.internal.coordinator.state.AuditLog;
 import io.phasegate.internal.coordinator.state.Builds;
 import io.phasegate.internal.coordinator.state.Member;
+import io.phasegate.internal.coordinator.state.MemberRegistry;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.Change;
@@ -13,6 +14,7 @@ import io.phasegate.internal.protocol.HaltCause;
 import io.phasegate.internal.protocol.PauseChange;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ResumeChange;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.FormatState;
 import java.util.HashMap;
@@ -22,27 +24,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the contract of a SQL table that a process uses without declaring it. The hold is a pause
- * in the log, so it outlasts the process and the leader. Confined to the coordinator's loop.
+ * Holds the contract of a SQL table that a service uses, or can use, without declaring it. The hold
+ * is a pause in the log, so it outlasts the process and the leader. A service is represented by its
+ * pause reason. Confined to the coordinator's loop.
  */
 final class UndeclaredTableMonitor {
   private static final String REASON_PREFIX = "the contract would drop columns of a table that ";
+  private static final String USE_TEXT = " uses without declaring it; ";
 
-  /** What this leader knows about one change. A service is represented by its pause reason. */
+  /** What this leader knows about one change. */
   private static final class Hold {
-    final Set<String> pendingReasons = new LinkedHashSet<>();
-
-    /** The reasons of the pauses that an operator has resumed. */
-    final Set<String> acceptedReasons = new HashSet<>();
-
-    /** The last pause that was seen, if only an operator's resume can have ended it. */
-    String observedReason = "";
+    /** Of the services whose SQL has named the table. */
+    final Set<String> useReasons = new LinkedHashSet<>();
 
     /** The pending reasons that were last sent to the log, or null if that has failed. */
-    @Nullable List<String> loggedReasons = List.of();
+    @Nullable List<String> loggedReasons;
+
+    Hold(Change change) {
+      loggedReasons = change.getPendingPauseReasonsList();
+      Stream.concat(Stream.of(change.getPauseReason()), loggedReasons.stream())
+          .filter(reason -> reason.startsWith(REASON_PREFIX) && reason.contains(USE_TEXT))
+          .forEach(useReasons::add);
+    }
   }
 
   private final LeaderTerm term;
@@ -52,32 +59,14 @@ final class UndeclaredTableMonitor {
 
   UndeclaredTableMonitor(LeaderTerm term) {
     this.term = term;
-    for (String table : term.getState().getChanges().listChangingFormats()) {
-      boolean hasOnlyOwnPauses =
-          term.getState().getChanges().listUnfinishedChanges(table).stream()
-              .map(Change::getPauseReason)
-              .allMatch(reason -> reason.isEmpty() || reason.startsWith(REASON_PREFIX));
-      for (Change change : listDroppingChanges(table)) {
-        if (change.getPendingPauseReasonsCount() > 0) {
-          Hold hold = getHold(change);
-          hold.pendingReasons.addAll(change.getPendingPauseReasonsList());
-          hold.loggedReasons = List.copyOf(hold.pendingReasons);
-          hold.observedReason = hasOnlyOwnPauses ? change.getPauseReason() : "";
-        }
-      }
-    }
   }
 
   void recordReport(Member member, List<String> tables) {
     for (String table : tables) {
-      String reason = formatReason(member.identity().getService(), table);
+      String reason = formatUseReason(member.identity().getService(), table);
       boolean isNew = false;
       for (Change change : listDroppingChanges(table)) {
-        Hold hold = getHold(change);
-        if (!hold.acceptedReasons.contains(reason) && hold.pendingReasons.add(reason)) {
-          isNew = true;
-          logPendingReasons(change, hold);
-        }
+        isNew |= getHold(change).useReasons.add(reason);
       }
       if (isNew) {
         updateTable(table);
@@ -87,12 +76,14 @@ final class UndeclaredTableMonitor {
 
   /** Each member's confirmation has its report, so no contract can precede the pause. */
   boolean isProposalBlocked() {
-    return !holdsByChangeId.isEmpty()
-        && term.getState().getSteps().findProposal().stream()
-            .flatMap(proposal -> proposal.getOperationsList().stream())
-            .filter(operation -> operation.getKind() == Operation.Kind.CONTRACT)
-            .map(operation -> holdsByChangeId.get(operation.getChangeId()))
-            .anyMatch(hold -> hold != null && !hold.pendingReasons.isEmpty());
+    return term.getState().getSteps().findProposal().stream()
+        .flatMap(proposal -> proposal.getOperationsList().stream())
+        .filter(operation -> operation.getKind() == Operation.Kind.CONTRACT)
+        .flatMap(
+            operation ->
+                listDroppingChanges(operation.getFormat()).stream()
+                    .filter(change -> change.getId() == operation.getChangeId()))
+        .anyMatch(change -> !listPendingReasons(change).isEmpty());
   }
 
   /** Pauses and resumes the changes, and withdraws a blocked proposal. */
@@ -113,44 +104,21 @@ final class UndeclaredTableMonitor {
   }
 
   private void updateTable(String table) {
-    if (appendingTables.contains(table)) {
-      return;
-    }
-    List<Change> changes = listDroppingChanges(table);
-    List<String> reasons =
-        term.getState().getChanges().listUnfinishedChanges(table).stream()
-            .map(Change::getPauseReason)
-            .filter(reason -> !reason.isEmpty())
-            .toList();
-    List<String> ownReasons =
-        reasons.stream().filter(reason -> reason.startsWith(REASON_PREFIX)).toList();
-    if (ownReasons.isEmpty()
-        && changes.stream().noneMatch(change -> holdsByChangeId.containsKey(change.getId()))) {
-      return;
-    }
-    Set<String> resolvedReasons = listResolvedReasons(table);
-    boolean isResolved =
-        !ownReasons.isEmpty() && (changes.isEmpty() || resolvedReasons.containsAll(ownReasons));
+    Set<String> pendingReasons = new HashSet<>();
     String nextReason = "";
-    for (Change change : changes) {
-      Hold hold = getHold(change);
-      if (change.getPauseReason().isEmpty() && !hold.observedReason.isEmpty()) {
-        hold.acceptedReasons.add(hold.observedReason);
-        hold.pendingReasons.remove(hold.observedReason);
-      }
-      if (ownReasons.contains(change.getPauseReason())) {
-        hold.pendingReasons.add(change.getPauseReason());
-      }
-      // The end of another halt of the table ends this one too.
-      hold.observedReason =
-          !isResolved && ownReasons.equals(reasons) ? change.getPauseReason() : "";
-      hold.pendingReasons.removeAll(resolvedReasons);
-      logPendingReasons(change, hold);
-      if (change.getPauseReason().isEmpty() && !hold.pendingReasons.isEmpty()) {
-        nextReason = hold.pendingReasons.iterator().next();
+    for (Change change : listDroppingChanges(table)) {
+      removeResolvedUses(change);
+      List<String> reasons = listPendingReasons(change);
+      logPendingReasons(change, reasons);
+      pendingReasons.addAll(reasons);
+      if (change.getPauseReason().isEmpty() && !reasons.isEmpty()) {
+        nextReason = reasons.get(0);
       }
     }
-    if (isResolved) {
+    if (term.getState().getChanges().listUnfinishedChanges(table).stream()
+        .filter(change -> change.getHaltCause() != HaltCause.NOT_HALTED)
+        .map(Change::getPauseReason)
+        .anyMatch(reason -> reason.startsWith(REASON_PREFIX) && !pendingReasons.contains(reason))) {
       appendCommand(
           table,
           AdminCommand.newBuilder()
@@ -167,9 +135,34 @@ final class UndeclaredTableMonitor {
     }
   }
 
-  /** Lets the next leader pause for a service whose processes have stopped. */
-  private void logPendingReasons(Change change, Hold hold) {
-    List<String> reasons = List.copyOf(hold.pendingReasons);
+  /** Returns the reason of each service that holds the contract, the certain users first. */
+  private List<String> listPendingReasons(Change change) {
+    String table = change.getFormat();
+    MemberRegistry members = term.getState().getMembers();
+    List<String> accepted = change.getAcceptedPauseReasonsList();
+    Set<String> reasons = new LinkedHashSet<>(getHold(change).useReasons);
+    Set<String> declaringServices = listDeclaringServices(members.streamBuilds(), table);
+    for (String service : members.getSqlServices().listPossibleUsers(table)) {
+      String useReason = formatUseReason(service, table);
+      if (!declaringServices.contains(service)
+          && !reasons.contains(useReason)
+          && !accepted.contains(useReason)) {
+        reasons.add(formatDataSourceReason(service, table));
+      }
+    }
+    return reasons.stream().filter(reason -> !accepted.contains(reason)).toList();
+  }
+
+  /** A use ends when the service runs, and all its processes declare the table. */
+  private void removeResolvedUses(Change change) {
+    String table = change.getFormat();
+    listDeclaringServices(term.getState().getMembers().getRunningBuilds().stream(), table)
+        .forEach(service -> getHold(change).useReasons.remove(formatUseReason(service, table)));
+  }
+
+  /** Lets {@code status} show every service, and the next leader know those that have stopped. */
+  private void logPendingReasons(Change change, List<String> reasons) {
+    Hold hold = getHold(change);
     if (reasons.equals(hold.loggedReasons)) {
       return;
     }
@@ -188,22 +181,20 @@ final class UndeclaredTableMonitor {
   }
 
   private Hold getHold(Change change) {
-    return holdsByChangeId.computeIfAbsent(change.getId(), unused -> new Hold());
+    return holdsByChangeId.computeIfAbsent(change.getId(), unused -> new Hold(change));
   }
 
-  /** Returns the reason of each running service whose processes all declare {@code table}. */
-  private Set<String> listResolvedReasons(String table) {
-    Map<String, Boolean> isDeclaredByService = new HashMap<>();
-    for (Member member : term.getState().getMembers().getMembers()) {
-      isDeclaredByService.merge(
-          member.identity().getService(),
-          Builds.findTableVersion(member.build(), table).isPresent(),
-          Boolean::logicalAnd);
-    }
-    return isDeclaredByService.entrySet().stream()
-        .filter(Map.Entry::getValue)
-        .map(entry -> formatReason(entry.getKey(), table))
-        .collect(Collectors.toSet());
+  /** Returns the services whose {@code builds} all declare {@code table}. */
+  private static Set<String> listDeclaringServices(Stream<ServiceBuild> builds, String table) {
+    Map<String, Boolean> isDeclaredByService =
+        builds.collect(
+            Collectors.toMap(
+                ServiceBuild::getService,
+                build -> Builds.findTableVersion(build, table).isPresent(),
+                Boolean::logicalAnd,
+                HashMap::new));
+    isDeclaredByService.values().removeIf(isDeclared -> !isDeclared);
+    return isDeclaredByService.keySet();
   }
 
   /** Returns the changes of {@code table} whose contract is still to come, and drops a column. */
@@ -225,27 +216,22 @@ final class UndeclaredTableMonitor {
         .isPresent();
   }
 
-  private static String formatReason(String service, String table) {
+  private static String formatUseReason(String service, String table) {
+    return "%sservice=%s%sdeploy that service with SqlTable=%s, or resume if it needs none of those columns"
+        .formatted(REASON_PREFIX, service, USE_TEXT, table);
+  }
+
+  private static String formatDataSourceReason(String service, String table) {
     return REASON_PREFIX
-        + "service=%s uses without declaring it; deploy that service with SqlTable=%s, or resume if it needs none of those columns"
+        + "service=%1$s can reach through its DataSource; deploy that service with SqlTable=%2$s, or run `phasegate declare-unused %2$s --service %1$s`"
             .formatted(service, table);
   }
 
   private void appendCommand(String table, AdminCommand.Builder command) {
-    appendingTables.add(table);
-    term.appendCommand(
-            LogCommand.newBuilder().setAdmin(command.setOperator(AuditLog.COORDINATOR_ACTOR)))
-        .whenCompleteAsync(
-            (result, error) -> {
-              appendingTables.remove(table);
-              // An operator can resume before the next tick.
-              if (error == null
-                  && listDroppingChanges(table).stream()
-                      .noneMatch(change -> change.getPauseReason().isEmpty())
-                  && command.hasPause()) {
-                updateTable(table);
-              }
-            },
-            term);
+    if (appendingTables.add(table)) {
+      term.appendCommand(
+              LogCommand.newBuilder().setAdmin(command.setOperator(AuditLog.COORDINATOR_ACTOR)))
+          .whenCompleteAsync((result, error) -> appendingTables.remove(table), term);
+    }
   }
 }

@@ -69,7 +69,7 @@ class BarrierTest extends FleetFixture {
     waitForPhase(Phase.MIGRATED);
 
     assertThat(pushes)
-        .extracting(Directive::hasCommittedState, Directive::hasRound)
+        .extracting(Directive::hasCommittedDelta, Directive::hasRound)
         .containsExactly(tuple(false, true), tuple(true, true), tuple(true, false));
   }
 

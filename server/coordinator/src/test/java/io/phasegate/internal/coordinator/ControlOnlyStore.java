@@ -3,6 +3,7 @@ package io.phasegate.internal.coordinator;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.CheckFenceRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.CountVersionsRequest;
@@ -12,6 +13,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 
 /** A store that has control state and record counts, but no records. */
@@ -44,6 +47,9 @@ final class ControlOnlyStore extends StubStore {
   /** Returns the future that the confirmation of a proposed state waits for. */
   Function<FleetState, CompletableFuture<?>> confirmationDelay = state -> CompletableFuture.allOf();
 
+  /** Returns the future that a link check of a shard waits for. */
+  IntFunction<CompletableFuture<?>> linkDelay = shard -> CompletableFuture.allOf();
+
   int quorumSize;
   long copyEpoch;
 
@@ -51,6 +57,17 @@ final class ControlOnlyStore extends StubStore {
   boolean failsRecoveryCheck;
 
   boolean failsFence;
+
+  /** Makes {@link #checkFence} fail, as a suspended shard does although it stores fences. */
+  boolean failsFenceCheck;
+
+  /** What the response to each fence waits for. */
+  CompletableFuture<?> fenceDelay = CompletableFuture.allOf();
+
+  /** What shard 0 reports until it is resumed. */
+  RecoveryState suspension = RecoveryState.getDefaultInstance();
+
+  long loggedDepartureCount;
 
   private final List<ShardControlState> shards;
 
@@ -82,7 +99,20 @@ final class ControlOnlyStore extends StubStore {
     }
     return updateShard(
             request.getShard(), control -> FenceRules.raiseFence(control, request.getState()))
-        .thenApply(control -> Empty.getDefaultInstance());
+        .thenCombine(fenceDelay, (control, unused) -> Empty.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<Empty> checkFence(CheckFenceRequest request) {
+    return updateShard(request.getShard(), UnaryOperator.identity())
+        .thenApply(
+            control -> {
+              if (failsFenceCheck) {
+                throw new PhasegateException(ErrorCode.UNAVAILABLE, "the shard is suspended");
+              }
+              FenceRules.checkEpoch(control.getFence(), request.getHeader());
+              return Empty.getDefaultInstance();
+            });
   }
 
   @Override
@@ -128,7 +158,22 @@ final class ControlOnlyStore extends StubStore {
     if (failsRecoveryCheck) {
       throw new PhasegateException(ErrorCode.PERMISSION_DENIED, "no access to the heartbeats");
     }
-    return super.getRecoveryState(shard);
+    return shard == 0
+        ? CompletableFuture.completedFuture(suspension)
+        : super.getRecoveryState(shard);
+  }
+
+  @Override
+  public void recordLoggedDeparture(int shard, long standbyDepartureCount) {
+    if (shard == 0) {
+      loggedDepartureCount = standbyDepartureCount;
+    }
+  }
+
+  @Override
+  public CompletableFuture<Empty> resumeShard(ResumeShardRequest request) {
+    suspension = RecoveryState.getDefaultInstance();
+    return super.resumeShard(request);
   }
 
   @Override
@@ -153,7 +198,9 @@ final class ControlOnlyStore extends StubStore {
 
   @Override
   public CompletableFuture<Empty> checkLink(int shard) {
-    return updateShard(shard, UnaryOperator.identity())
+    return linkDelay
+        .apply(shard)
+        .thenCompose(unused -> updateShard(shard, UnaryOperator.identity()))
         .thenApply(control -> Empty.getDefaultInstance());
   }
 

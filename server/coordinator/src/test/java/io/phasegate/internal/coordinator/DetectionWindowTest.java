@@ -3,19 +3,21 @@ package io.phasegate.internal.coordinator;
 import static io.phasegate.internal.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The age of the evidence for forward decisions, in a fleet of 2,100 sessions. */
 class DetectionWindowTest extends FleetFixture {
@@ -83,11 +85,44 @@ class DetectionWindowTest extends FleetFixture {
     assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void commitsNoSwitchWithItsExpandRightAfterLinkFails(Peer peer) {
+    applications.forEach(SimulatedApplication::connectToStore);
+    long epoch = getStatus().getCompletedEpoch();
+    CompletableFuture<Void> switchConfirmation = new CompletableFuture<>();
+    table.confirmationDelay =
+        state -> state.getEpoch() == epoch + 2 ? switchConfirmation : CompletableFuture.allOf();
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(getStageEpochs()).containsExactly(epoch + 1, epoch + 1, epoch);
+
+    cutLink(applications.get(1234), peer);
+    switchConfirmation.complete(null);
+
+    assertBlockedUntilHealed(List.of(epoch + 1, epoch + 1, epoch), Phase.STABLE);
+  }
+
+  /** The switch's round is then young, but the Fence stage that shares its check has waited. */
   @Test
-  @ExpectedToFail(
-      value = "The leader receives the same messages as without the partition",
-      withExceptions = AssertionError.class)
-  void decidesNothingAfterLinkFailsBehindItsLastReport() {
+  void completesNoExpandAfterLinkFailsBehindRepeatedRound() {
+    long epoch = getStatus().getCompletedEpoch();
+    table.fenceDelay = new CompletableFuture<>();
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(Duration.ofSeconds(1));
+    executeCommand(
+        AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setInstance(STORE_NODE.id())));
+    simulation.runFor(Duration.ofMillis(20));
+
+    cutLink(applications.get(1234), Peer.LEADER);
+    table.fenceDelay.complete(null);
+
+    assertBlockedUntilHealed(List.of(epoch + 1, epoch + 1, epoch), Phase.STABLE);
+  }
+
+  /** Until its decision, the leader receives the same messages as without the partition. */
+  @Test
+  void decidesOnlyWithinTheWindowAfterLinkFailsBehindItsLastReport() {
     Runnable endDelay = delayDecision(Decision.FENCE);
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
     simulation.runFor(Duration.ofSeconds(1));
@@ -96,15 +131,15 @@ class DetectionWindowTest extends FleetFixture {
     applications.get(1).process.pause();
     endDelay.run();
     simulation.runFor(Duration.ofMillis(100));
-    if (!getStageEpochs().equals(expectedEpochs)) {
-      // An AssertionError would count as the expected failure.
-      throw new IllegalStateException("the fence was decided before the link failed");
-    }
+    assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
 
     cutLink(applications.get(1234), Peer.LEADER);
     simulation.runFor(DETECTION_WINDOW);
+    List<Long> decidedEpochs = getStageEpochs();
+    simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
+    assertThat(decidedEpochs).isNotEqualTo(expectedEpochs);
+    assertThat(getStageEpochs()).isEqualTo(decidedEpochs);
   }
 
   /** The cut link has passed the final check, so only the expiry of its evidence blocks. */
@@ -157,11 +192,15 @@ class DetectionWindowTest extends FleetFixture {
   }
 
   private void assertBlockedUntilHealed(List<Long> expectedEpochs) {
+    assertBlockedUntilHealed(expectedEpochs, Phase.EXPANDED);
+  }
+
+  private void assertBlockedUntilHealed(List<Long> expectedEpochs, Phase expectedPhase) {
     simulation.runFor(DETECTION_WINDOW.multipliedBy(2));
     assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
     simulation.getNetwork().healPartitions();
     applications.get(1234).table.unavailableShards.clear();
-    waitForPhase(Phase.EXPANDED);
+    waitForPhase(expectedPhase);
   }
 
   @Test

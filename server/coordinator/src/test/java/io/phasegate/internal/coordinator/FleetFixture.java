@@ -72,10 +72,18 @@ abstract class FleetFixture {
                   1,
                   List.of(STORE_NODE),
                   JsonNodeFactory.instance.objectNode())));
+  final SimulatedPrimaries primaries = new SimulatedPrimaries();
+  private final boolean usesPrimaries;
   final AdminClient admin;
   final NodeMember storeMember;
 
   FleetFixture() {
+    this(/* usesPrimaries= */ false);
+  }
+
+  /** If {@code usesPrimaries}, {@link #primaries} replaces {@link #cache}. */
+  FleetFixture(boolean usesPrimaries) {
+    this.usesPrimaries = usesPrimaries;
     for (String host : COORDINATOR_HOSTS) {
       disks.put(host, new SimulatedDisk());
       RaftHost.bootstrapNode(disks.get(host), cluster.dataDirectory().resolve(host));
@@ -95,7 +103,12 @@ abstract class FleetFixture {
     NodeContext context = createContext(createNodeConfig(host));
     CoordinatorNode.start(
         context,
-        new Stores(Map.of(StoreKind.TABLE, table, StoreKind.CACHE, cache)),
+        new Stores(
+            Map.of(
+                StoreKind.TABLE,
+                table,
+                StoreKind.CACHE,
+                usesPrimaries ? primaries.openCache(context.environment()) : cache)),
         disks.get(host),
         identity ->
             CompletableFuture.completedFuture(terminatedHosts.contains(identity.getHost())));

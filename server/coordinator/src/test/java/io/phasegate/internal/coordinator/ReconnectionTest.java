@@ -3,9 +3,11 @@ package io.phasegate.internal.coordinator;
 import static io.phasegate.internal.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.MemberStatus.Verdict;
 import io.phasegate.internal.protocol.Phase;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,28 @@ class ReconnectionTest extends FleetFixture {
     assertThat(countSuspectedMembers()).isZero();
     executeCommand(createStart(FORMAT, 2));
     waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  void largeFleetStaysWithLeaderThatIsLateOnce() {
+    startApplications(2100, NEW_BUILD);
+    simulation.runFor(SESSION_TIMEOUT.dividedBy(2));
+    String leaderId = getStatus().getLeaderNodeId();
+    List<String> calledHosts = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof Heartbeat && call.sender().getHost().equals("web-0")) {
+                calledHosts.add(call.receiver().getHost());
+              }
+            });
+
+    simulation.getNetwork().dropTraffic(leaderId, "web-0");
+    simulation.runUntil(() -> calledHosts.size() == 3, LONG_WAIT);
+
+    assertThat(calledHosts.subList(0, 2)).containsOnly(leaderId);
+    assertThat(calledHosts.get(2)).isNotEqualTo(leaderId);
   }
 
   private long countSuspectedMembers() {

@@ -52,7 +52,7 @@ public final class ClusterInitializer {
       return false;
     }
     for (ClusterNode node : nodes) {
-      if (node.kind().isDurable()) {
+      if (node.isFounder(cluster)) {
         RaftHost.bootstrapNode(new SystemDisk(), cluster.dataDirectory().resolve(node.getId()));
       }
     }
@@ -62,12 +62,13 @@ public final class ClusterInitializer {
 
   /**
    * Lets the stopped {@code nodes} start with the layout of {@code cluster}, which may have another
-   * cache or a further store. Bootstraps the nodes of a further store.
+   * cache or a further store. Retires the servers of {@code formerCache}, and bootstraps the nodes
+   * of a further store.
    *
    * @return false if their directories already had that layout
    */
-  public static boolean reconfigureNodes(ClusterConfig cluster, List<ClusterNode> nodes)
-      throws IOException {
+  public static boolean reconfigureNodes(
+      ClusterConfig cluster, List<ClusterNode> nodes, FormerCache formerCache) throws IOException {
     for (ClusterNode node : nodes) {
       if (PidFile.readContents(cluster, node.getId()).isPresent()) {
         throw new PhasegateException(
@@ -77,11 +78,16 @@ public final class ClusterInitializer {
     }
     StoreConnector.checkStores(cluster);
     List<IdentityFile> files = nodes.stream().map(node -> new IdentityFile(cluster, node)).toList();
+    List<IdentityFile.Contents> identities =
+        files.stream().flatMap(file -> file.readReplaceableContents().stream()).toList();
+    for (IdentityFile.Contents identity : identities) {
+      if (ClusterNode.getNode(cluster, identity.nodeId()).kind() == NodeKind.COORDINATOR) {
+        CacheServersFile.retireRemovedServers(cluster, identity, formerCache);
+      }
+    }
     boolean changed =
         bootstrapAddedNodes(
-            cluster,
-            nodes,
-            files.stream().flatMap(file -> file.readReplaceableLayout().stream()).toList());
+            cluster, nodes, identities.stream().map(IdentityFile.Contents::layout).toList());
     for (IdentityFile file : files) {
       changed |= file.replaceLayout();
     }
@@ -103,7 +109,7 @@ public final class ClusterInitializer {
     }
     boolean bootstrapped = false;
     for (ClusterNode node : nodes) {
-      if (node.kind().isDurable()
+      if (node.isFounder(cluster)
           && !knownNodeIds.contains(node.getId())
           && storedLayouts.stream().noneMatch(node.kind()::isInLayout)) {
         RaftHost.bootstrapNode(new SystemDisk(), cluster.dataDirectory().resolve(node.getId()));

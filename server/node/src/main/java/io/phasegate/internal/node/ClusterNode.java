@@ -29,6 +29,13 @@ public record ClusterNode(NodeKind kind, NodeConfig config) {
                         .formatted(nodeId, nodes.stream().map(ClusterNode::getId).toList())));
   }
 
+  /** Returns whether the node creates its Raft groups. An added node only copies existing ones. */
+  boolean isFounder(ClusterConfig cluster) {
+    return kind.isDurable()
+        && cluster.stores().values().stream()
+            .noneMatch(store -> store.addedNodes().contains(config));
+  }
+
   public String getId() {
     return config.id();
   }

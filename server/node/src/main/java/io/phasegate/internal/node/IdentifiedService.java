@@ -37,6 +37,7 @@ final class IdentifiedService implements NodeService {
 
   private IdentifiedService(NodeContext context, ClusterNode node) {
     this.context = context;
+    worker = context.environment().createWorkerPool("identity", 1);
     if (node.kind() == NodeKind.COORDINATOR) {
       StoreConnector.checkStores(context.cluster());
     }
@@ -46,13 +47,17 @@ final class IdentifiedService implements NodeService {
             context.cluster(), file == null ? 0 : file.claimDirectory());
     context.transport().setIdentity(new LocalIdentity(initialIdentity, false));
     if (node.kind().isDurable()) {
-      CopyDetector.markIfCopied(context.getDataDirectory());
+      if (CopyDetector.predatesDetection(context.getDataDirectory())) {
+        StoreConnector.checkUpgrade(context.cluster());
+      }
+      CopyDetector.markIfCopied(
+          context.getDataDirectory(),
+          task -> context.environment().schedule(RETRY_DELAY, () -> worker.execute(task)));
     }
     if (node.kind() == NodeKind.COORDINATOR) {
       CacheServersFile.replaceServers(context, initialIdentity.getId());
     }
     service = node.kind().startService(context);
-    worker = context.environment().createWorkerPool("identity", 1);
   }
 
   /** Starts the service, or throws CLUSTER_MISMATCH before it has opened any data. */

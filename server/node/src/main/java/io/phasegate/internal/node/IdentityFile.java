@@ -9,6 +9,7 @@ import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.config.ClusterLayouts;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.runtime.Disk;
+import io.phasegate.internal.store.replicated.StoredPlacement;
 import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,9 +72,9 @@ final class IdentityFile {
     return HexFormat.fromHexDigitsToLong(contents.clusterId());
   }
 
-  /** Returns the confirmed layout, or throws if the cluster file's layout would hide its data. */
-  Optional<Map<String, String>> readReplaceableLayout() {
-    return disk.exists(file) ? Optional.of(readPermittedContents().layout()) : Optional.empty();
+  /** Returns the confirmed contents, or throws if the cluster file's layout would hide data. */
+  Optional<Contents> readReplaceableContents() {
+    return disk.exists(file) ? Optional.of(readPermittedContents()) : Optional.empty();
   }
 
   /** Stores the cluster file's layout, unless it would hide data. Returns whether it differed. */
@@ -141,6 +142,10 @@ final class IdentityFile {
 
   /** Release 0.1.0 wrote no identity file, so its shard directories stand in for the layout. */
   private void checkStoredShards() {
+    if (disk.exists(directory.resolve(StoredPlacement.FILE_NAME))) {
+      // Replicas may have moved.
+      return;
+    }
     List<Integer> storedShards =
         disk.listNames(directory.resolve("shards")).stream()
             .filter(name -> name.matches("[0-9]{1,9}"))

@@ -2,6 +2,7 @@ package io.phasegate.internal.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.node.http.NodeHttpServer;
@@ -14,6 +15,7 @@ import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.netty.NettyTransport;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +27,15 @@ public final class Node implements AutoCloseable {
   private final NodeService service;
   private final Listener listener;
   private final @Nullable NodeHttpServer httpServer;
+  private final CompletableFuture<PhasegateException> termination;
 
   private Node(
       Transport transport,
       NodeService service,
       Listener listener,
-      @Nullable NodeHttpServer httpServer) {
+      @Nullable NodeHttpServer httpServer,
+      CompletableFuture<PhasegateException> termination) {
+    this.termination = termination;
     this.transport = transport;
     this.service = service;
     this.listener = listener;
@@ -48,7 +53,7 @@ public final class Node implements AutoCloseable {
       ClusterNode node,
       Environment environment,
       Consumer<NettyTransport> transportCustomizer) {
-    Role role = node.kind() == NodeKind.COORDINATOR ? Role.COORDINATOR : Role.NODE;
+    Role role = NodeContext.getRole(cluster, node.config());
     // Fewer threads handle the same messages in larger batches.
     int maxIoThreadCount =
         switch (node.kind()) {
@@ -76,12 +81,18 @@ public final class Node implements AutoCloseable {
           meters == null
               ? new NodeContext(cluster, node.config(), environment, transport)
               : new NodeContext(
-                  cluster, node.config(), environment, transport, new RpcHandlers(), meters);
+                  cluster,
+                  node.config(),
+                  environment,
+                  transport,
+                  new RpcHandlers(),
+                  meters,
+                  new CompletableFuture<>());
       service = IdentifiedService.start(context, node);
       listener = transport.listen(node.config().address(), context.handlers());
       NodeHttpServer httpServer =
           meters == null ? null : NodeHttpServer.start(context, role, service, meters);
-      return new Node(transport, service, listener, httpServer);
+      return new Node(transport, service, listener, httpServer, context.termination());
     } catch (RuntimeException e) {
       if (listener != null) {
         listener.close();
@@ -102,12 +113,20 @@ public final class Node implements AutoCloseable {
     for (Optional<String> reason = service.findUnreadyReason();
         reason.isPresent();
         reason = service.findUnreadyReason()) {
+      if (termination.isDone()) {
+        throw termination.join();
+      }
       if (!reason.equals(previousReason)) {
         reasonListener.accept(reason.get());
         previousReason = reason;
       }
       Thread.sleep(READINESS_POLL_INTERVAL.toMillis());
     }
+  }
+
+  /** Blocks until the node can no longer run in its cluster, and returns the reason. */
+  public PhasegateException awaitTermination() {
+    return termination.join();
   }
 
   @Override

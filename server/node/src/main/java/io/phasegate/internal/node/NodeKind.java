@@ -8,7 +8,7 @@ import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.relay.RelayNode;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
-import io.phasegate.internal.store.cache.CacheNode;
+import io.phasegate.internal.store.cache.SpareCacheNode;
 import io.phasegate.internal.store.queue.QueueNode;
 import io.phasegate.internal.store.table.TableNode;
 import io.phasegate.protocol.StoreKind;
@@ -37,7 +37,7 @@ public enum NodeKind {
       return this == RELAY ? cluster.relay().nodes() : cluster.coordinator().nodes();
     }
     StoreConfig store = cluster.stores().get(storeKind);
-    return store == null ? List.of() : store.nodes();
+    return store == null ? List.of() : store.listAllNodes();
   }
 
   /** Returns whether a cluster with {@code layout} has the section of this kind. */
@@ -60,7 +60,7 @@ public enum NodeKind {
       case COORDINATOR -> CoordinatorService.start(context, new SystemDisk());
       case TABLE -> TableNode.start(context);
       case QUEUE -> QueueNode.start(context);
-      case CACHE -> CacheNode.start(context);
+      case CACHE -> SpareCacheNode.startNode(context);
       case RELAY -> RelayNode.start(context);
     };
   }

@@ -10,13 +10,16 @@ coordinator:
     - {id: coordinator-2, address: "127.0.0.1:7102", httpPort: 8102}
     - {id: coordinator-3, address: "127.0.0.1:7103", httpPort: 8103}
 
+# Shard counts are fixed. These let three nodes grow to fifteen (docs/placement.md).
 table:
+  shards: 30
   nodes:
     - {id: table-1, address: "127.0.0.1:7201", httpPort: 8201}
     - {id: table-2, address: "127.0.0.1:7202", httpPort: 8202}
     - {id: table-3, address: "127.0.0.1:7203", httpPort: 8203}
 
 queue:
+  shards: 15
   nodes:
     - {id: queue-1, address: "127.0.0.1:7301", httpPort: 8301}
     - {id: queue-2, address: "127.0.0.1:7302", httpPort: 8302}

@@ -31,7 +31,12 @@ public final class AttachmentFiles implements AutoCloseable {
   private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{16})\\.attachments");
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int TARGET_FILE_BYTES = 16 << 20;
+
+  /** The log's sync waits for the writes that the disk has queued (journal/stored-pages.md). */
+  static final int MAX_UNSYNCED_BYTES = 128 << 10;
+
   private static final long MAX_RESERVED_BYTES = 8L << 30;
+  private static final long FINAL_RESERVED_BYTES = 2L << 30;
 
   /** Bounds the time of a restart. Corruption in other files is found by a read or a snapshot. */
   private static final long MAX_STARTUP_CHECK_BYTES = 8 << 20;
@@ -140,6 +145,7 @@ public final class AttachmentFiles implements AutoCloseable {
 
   private List<Attachment> writeFrames(Map<Long, ByteString> dataById, int startOffset) {
     int offset = startOffset;
+    int unsyncedBytes = 0;
     DiskFile file =
         files.computeIfAbsent(appendFileId, fileId -> disk.openFile(getPath(directory, fileId)));
     List<Attachment> attachments = new ArrayList<>();
@@ -148,7 +154,15 @@ public final class AttachmentFiles implements AutoCloseable {
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
       file.write(offset, header.putInt(data.size()).putInt(Checksums.computeCrc32c(data)).flip());
       offset += HEADER_BYTES;
-      file.write(offset, data.asReadOnlyByteBuffer());
+      for (int start = 0; start < data.size(); start += MAX_UNSYNCED_BYTES) {
+        ByteString slice = data.substring(start, Math.min(data.size(), start + MAX_UNSYNCED_BYTES));
+        if (unsyncedBytes + slice.size() > MAX_UNSYNCED_BYTES) {
+          file.sync();
+          unsyncedBytes = 0;
+        }
+        file.write(offset + start, slice.asReadOnlyByteBuffer());
+        unsyncedBytes += slice.size();
+      }
       attachments.add(
           Attachment.newBuilder()
               .setId(entry.getKey())
@@ -177,10 +191,18 @@ public final class AttachmentFiles implements AutoCloseable {
         .substring(HEADER_BYTES);
   }
 
-  /** Returns the free space beyond a reserve for the log and for foreground writes. */
-  long getSpareBytes() {
-    return disk.getUsableBytes(directory)
-        - Math.min(MAX_RESERVED_BYTES, disk.getTotalBytes(directory) / 10);
+  /**
+   * Returns the free space beyond a reserve for the log and for foreground writes. The reserve is
+   * smaller if all {@code remainingBytes} then fit, because a refusal wastes the earlier
+   * attachments.
+   */
+  long getSpareBytes(long remainingBytes) {
+    long usableBytes = disk.getUsableBytes(directory);
+    long maxReservedBytes = disk.getTotalBytes(directory) / 10;
+    long finalSpareBytes = usableBytes - Math.min(FINAL_RESERVED_BYTES, maxReservedBytes);
+    return remainingBytes > 0 && remainingBytes <= finalSpareBytes
+        ? finalSpareBytes
+        : usableBytes - Math.min(MAX_RESERVED_BYTES, maxReservedBytes);
   }
 
   boolean isUsable(long fileId) {

@@ -46,20 +46,26 @@ final class AttachmentReplicator {
    * data.
    */
   <R> CompletableFuture<R> replicateAttachment(
-      long attachmentId, ByteString data, Function<Attachment, CompletableFuture<R>> proposer) {
+      long attachmentId,
+      ByteString data,
+      long remainingBytes,
+      Function<Attachment, CompletableFuture<R>> proposer) {
     return writer.pinAttachment(
         attachmentId,
         () -> {
-          CompletableFuture<Attachment> localWrite = writeIfSpaceRemains(attachmentId, data);
+          CompletableFuture<Attachment> localWrite =
+              writeIfSpaceRemains(attachmentId, data, remainingBytes);
           return (localWrite.isCompletedExceptionally()
                   ? localWrite
-                  : sendToPeers(attachmentId, data).thenCompose(unused -> localWrite))
+                  : sendToPeers(attachmentId, data, remainingBytes)
+                      .thenCompose(unused -> localWrite))
               .thenCompose(proposer);
         });
   }
 
   CompletableFuture<Empty> storeAttachment(StoreAttachmentRequest request) {
-    return writeIfSpaceRemains(request.getAttachmentId(), request.getData())
+    return writeIfSpaceRemains(
+            request.getAttachmentId(), request.getData(), request.getRemainingBytes())
         .thenApply(attachment -> Empty.getDefaultInstance());
   }
 
@@ -87,12 +93,15 @@ final class AttachmentReplicator {
         group.host().attachmentPool());
   }
 
-  private CompletableFuture<Attachment> writeIfSpaceRemains(long attachmentId, ByteString data) {
+  private CompletableFuture<Attachment> writeIfSpaceRemains(
+      long attachmentId, ByteString data, long remainingBytes) {
     if (data.isEmpty()) {
       return CompletableFuture.failedFuture(
           new PhasegateException(ErrorCode.INVALID_ARGUMENT, "the attachment's data is empty"));
     }
-    long spareBytes = files.getSpareBytes();
+    // The node's other groups are probably as far from their end.
+    long spareBytes =
+        files.getSpareBytes(remainingBytes * group.host().sharedLog().countOpenGroups());
     if (spareBytes < data.size()) {
       return CompletableFuture.failedFuture(
           new PhasegateException(
@@ -103,12 +112,14 @@ final class AttachmentReplicator {
     return writer.writeAttachment(attachmentId, data);
   }
 
-  private CompletableFuture<Void> sendToPeers(long attachmentId, ByteString data) {
+  private CompletableFuture<Void> sendToPeers(
+      long attachmentId, ByteString data, long remainingBytes) {
     StoreAttachmentRequest request =
         StoreAttachmentRequest.newBuilder()
             .setGroup(group.createRequest())
             .setAttachmentId(attachmentId)
             .setData(data)
+            .setRemainingBytes(remainingBytes)
             .build();
     List<CompletableFuture<Empty>> calls =
         group.getPeerIds().stream()
@@ -116,7 +127,7 @@ final class AttachmentReplicator {
             .map(peerId -> group.host().snapshotChannels().getChannel(group.getAddress(peerId)))
             .map(channel -> channel.call(RaftMethods.STORE_ATTACHMENT, request, CALL_TIMEOUT))
             .toList();
-    int requiredCount = group.replicas().size() / 2;
+    int requiredCount = group.getMembers().getSlotCount() / 2;
     AtomicInteger storedCount = new AtomicInteger();
     CompletableFuture<Void> outcome = new CompletableFuture<>();
     BiConsumer<Empty, @Nullable Throwable> responseHandler =

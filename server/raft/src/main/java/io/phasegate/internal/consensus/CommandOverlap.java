@@ -6,11 +6,13 @@ package io.phasegate.internal.consensus;
  */
 final class CommandOverlap {
   private static final double NEWEST_WEIGHT = 1.0 / 64;
-  private static final double MIN_FREQUENT_SHARE = 0.5;
+
+  /** Deferring raises the share, so a node near this one does not alternate between both modes. */
+  private static final double MIN_FREQUENT_SHARE = 0.25;
 
   private double overlappingShare;
 
-  /** Counts one command, and returns whether most recent commands overlapped. */
+  /** Counts one command, and returns whether many recent commands overlapped. */
   synchronized boolean recordArrival(boolean overlapping) {
     overlappingShare += NEWEST_WEIGHT * ((overlapping ? 1 : 0) - overlappingShare);
     return overlappingShare >= MIN_FREQUENT_SHARE;

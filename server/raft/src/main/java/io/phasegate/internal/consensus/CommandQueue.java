@@ -7,12 +7,10 @@ import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** The commands of one group that wait for an entry. Thread-safe. */
@@ -41,6 +39,7 @@ final class CommandQueue<R> {
       ByteString command,
       List<Attachment> attachments,
       Priority priority,
+      CommandOrigin origin,
       CompletableFuture<R> result,
       PendingBytes limit,
       long arrivalNanos) {
@@ -50,23 +49,23 @@ final class CommandQueue<R> {
 
     Proposal<R> withoutResult() {
       return new Proposal<>(
-          command, attachments, priority, new CompletableFuture<>(), limit, arrivalNanos);
+          command, attachments, priority, origin, new CompletableFuture<>(), limit, arrivalNanos);
     }
 
     void complete(R value) {
-      limit.releaseBytes(priority, getHeapBytes(command));
+      limit.releaseBytes(priority, origin, getHeapBytes(command));
       result.complete(value);
     }
 
     void fail(PhasegateException error) {
-      limit.releaseBytes(priority, getHeapBytes(command));
+      limit.releaseBytes(priority, origin, getHeapBytes(command));
       result.completeExceptionally(error);
     }
   }
 
   private final HostResources host;
   private final PendingBytes pendingBytes;
-  private final Map<Priority, Queue<Proposal<R>>> queues = new EnumMap<>(Priority.class);
+  private final Map<Priority, FairQueue<Proposal<R>>> queues = new EnumMap<>(Priority.class);
 
   /** A clock that advances with each entry, by its duration up to {@link #MAX_ENTRY_NANOS}. */
   private long serviceNanos;
@@ -84,14 +83,21 @@ final class CommandQueue<R> {
 
   /** Queues {@code command}, or throws LIMIT_EXCEEDED or OVERLOADED. */
   CompletableFuture<R> addCommand(
-      ByteString command, List<Attachment> attachments, Priority priority) {
+      ByteString command, List<Attachment> attachments, Priority priority, CommandOrigin origin) {
     Limits.checkSize("commandBytes", command.size(), MAX_COMMAND_BYTES);
     boolean deferrable = host.commandOverlap().recordArrival(!host.pendingBytes().isEmpty());
-    pendingBytes.reserveBytes(priority, getHeapBytes(command));
+    pendingBytes.reserveBytes(priority, origin, getHeapBytes(command));
     CompletableFuture<R> result = new CompletableFuture<>();
     synchronized (this) {
-      Queue<Proposal<R>> queue = queues.computeIfAbsent(priority, key -> new ArrayDeque<>());
-      queue.add(new Proposal<>(command, attachments, priority, result, pendingBytes, serviceNanos));
+      FairQueue<Proposal<R>> queue =
+          queues.computeIfAbsent(
+              priority,
+              key ->
+                  new FairQueue<>(
+                      TARGET_ENTRY_BYTES, Proposal::origin, proposal -> proposal.command().size()));
+      queue.add(
+          new Proposal<>(
+              command, attachments, priority, origin, result, pendingBytes, serviceNanos));
       if (!deferrable || queue.size() > getMaxDeferredCount(priority)) {
         due = true;
       }
@@ -108,8 +114,8 @@ final class CommandQueue<R> {
     return pendingBytes.getByteCount(Priority.FOREGROUND) > TARGET_ENTRY_BYTES;
   }
 
-  boolean isCongested() {
-    return pendingBytes.getByteCount(Priority.FOREGROUND) >= MAX_PENDING_BYTES / 2;
+  boolean isCongested(CommandOrigin origin) {
+    return pendingBytes.isCongested(origin);
   }
 
   /** Returns whether the queued commands need an entry now, and are not deferred. */
@@ -141,21 +147,19 @@ final class CommandQueue<R> {
     long nowNanos = host.environment().getMonotonicNanos();
     serviceNanos += Math.min(nowNanos - lastEntryNanos, MAX_ENTRY_NANOS);
     lastEntryNanos = nowNanos;
-    List<Proposal<R>> overdue = new ArrayList<>();
-    Queue<Proposal<R>> queue = queues.get(Priority.FOREGROUND);
-    while (queue != null
-        && !queue.isEmpty()
-        && serviceNanos - queue.element().arrivalNanos() > MAX_FOREGROUND_WAIT.toNanos()) {
-      overdue.add(queue.remove());
-    }
-    return overdue;
+    FairQueue<Proposal<R>> queue = queues.get(Priority.FOREGROUND);
+    return queue == null
+        ? List.of()
+        : queue.removeOldest(
+            proposal -> serviceNanos - proposal.arrivalNanos() > MAX_FOREGROUND_WAIT.toNanos());
   }
 
   private synchronized List<Proposal<R>> takeNextCommands() {
     List<Proposal<R>> batch = new ArrayList<>();
     int byteCount = 0;
-    for (Queue<Proposal<R>> queue : queues.values()) {
-      while (!queue.isEmpty() && byteCount < getTargetBytes(batch, queue.element().priority())) {
+    for (Map.Entry<Priority, FairQueue<Proposal<R>>> entry : queues.entrySet()) {
+      FairQueue<Proposal<R>> queue = entry.getValue();
+      while (!queue.isEmpty() && byteCount < getTargetBytes(batch, entry.getKey())) {
         Proposal<R> proposal = queue.remove();
         batch.add(proposal);
         byteCount += proposal.command().size();
@@ -168,7 +172,7 @@ final class CommandQueue<R> {
 
   /** Keeps a change moving while foreground commands fill every entry. */
   private void addStarvedCommand(List<Proposal<R>> batch) {
-    Queue<Proposal<R>> background = queues.get(Priority.BACKGROUND);
+    FairQueue<Proposal<R>> background = queues.get(Priority.BACKGROUND);
     if (background == null || background.isEmpty() || endsWithBackgroundCommand(batch)) {
       starvedEntryCount = 0;
     } else if (++starvedEntryCount == MAX_STARVED_ENTRY_COUNT) {
@@ -185,7 +189,7 @@ final class CommandQueue<R> {
   void refuseCommands(PhasegateException refusal) {
     List<Proposal<R>> proposals = new ArrayList<>();
     synchronized (this) {
-      queues.values().forEach(proposals::addAll);
+      queues.values().forEach(queue -> proposals.addAll(queue.removeOldest(proposal -> true)));
       queues.clear();
     }
     proposals.forEach(proposal -> proposal.fail(refusal));

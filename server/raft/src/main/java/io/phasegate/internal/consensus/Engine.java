@@ -99,7 +99,7 @@ final class Engine {
 
   @Nullable String getLeaderId() {
     RaftEndpoint leader = node.getTerm().getLeaderEndpoint();
-    return leader == null ? null : (String) leader.getId();
+    return leader == null ? null : getHolderId(leader);
   }
 
   boolean isLeader() {
@@ -111,7 +111,9 @@ final class Engine {
   }
 
   void handleMessage(PeerMessage message) {
-    node.handle(EngineModel.decodeMessage(message, getTerm()));
+    node.handle(
+        EngineModel.decodeMessage(
+            message, group.getMembers().getSlot(message.getSenderId()), getTerm()));
   }
 
   /** Appends an entry, which is committed unless this leader's term ends. */
@@ -125,12 +127,16 @@ final class Engine {
   }
 
   CompletableFuture<?> transferLeadership(String peerId) {
-    return node.transferLeadership(new EngineModel.Endpoint(peerId));
+    return node.transferLeadership(new EngineModel.Endpoint(group.getMembers().getSlot(peerId)));
   }
 
   /** Runs {@code task} once the log is durable and MicroRaft has taken note of that. */
   void runWhenSynced(Runnable task) {
     executor.submit(task);
+  }
+
+  private String getHolderId(RaftEndpoint endpoint) {
+    return group.getMembers().getHolderId((Integer) endpoint.getId());
   }
 
   /** A leader has one entry and one read in flight, so MicroRaft has no reason to refuse either. */
@@ -179,12 +185,12 @@ final class Engine {
       implements io.microraft.transport.Transport, io.microraft.statemachine.StateMachine {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
-      listener.sendMessage((String) target.getId(), message);
+      listener.sendMessage(getHolderId(target), message);
     }
 
     @Override
     public boolean isReachable(RaftEndpoint endpoint) {
-      return !group.host().peerMonitor().isSuspected((String) endpoint.getId());
+      return !group.host().peerMonitor().isSuspected(getHolderId(endpoint));
     }
 
     @Override

@@ -23,17 +23,18 @@ import io.phasegate.internal.consensus.protocol.LogPosition;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Converts between MicroRaft's objects and the wire and log formats. */
 final class EngineModel {
   private static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
-  /** A replica, identified by its node. */
-  record Endpoint(String nodeId) implements RaftEndpoint {
+  /** A replica, identified by its slot, so that MicroRaft never counts two holders of one. */
+  record Endpoint(int slot) implements RaftEndpoint {
     @Override
     public Object getId() {
-      return nodeId;
+      return slot;
     }
   }
 
@@ -60,9 +61,11 @@ final class EngineModel {
    */
   static RestoredRaftState createRestoredState(GroupContext group) {
     GroupLog log = group.log();
-    Endpoint localEndpoint = new Endpoint(group.getNodeId());
+    Endpoint localEndpoint = new Endpoint(group.getMembers().getSlot(group.getNodeId()));
+    // A target has an endpoint of its own, because the holder of its future slot may lead.
+    int endpointCount = Math.max(group.getMembers().getSlotCount(), localEndpoint.slot() + 1);
     List<RaftEndpoint> endpoints =
-        group.replicas().keySet().stream().<RaftEndpoint>map(Endpoint::new).toList();
+        IntStream.range(0, endpointCount).<RaftEndpoint>mapToObj(Endpoint::new).toList();
     RaftGroupMembersView members =
         FACTORY
             .createRaftGroupMembersViewBuilder()
@@ -97,8 +100,8 @@ final class EngineModel {
   /**
    * Encodes any message other than a leader's requests, which {@link FollowerReplicator} builds.
    */
-  static PeerMessage.Builder encodeMessage(GroupContext group, RaftMessage message) {
-    PeerMessage.Builder result = group.createMessage(message.getTerm());
+  static PeerMessage.Builder encodeMessage(GroupContext group, String peerId, RaftMessage message) {
+    PeerMessage.Builder result = group.createMessage(peerId, message.getTerm());
     if (message instanceof AppendEntriesSuccessResponse response) {
       return result.setAppendResponse(
           AppendResponse.newBuilder()
@@ -130,9 +133,9 @@ final class EngineModel {
   }
 
   /** Decodes {@code message} for a replica whose term is {@code localTerm}. */
-  static RaftMessage decodeMessage(PeerMessage message, int localTerm) {
+  static RaftMessage decodeMessage(PeerMessage message, int senderSlot, int localTerm) {
     Integer groupId = message.getGroupId();
-    Endpoint sender = new Endpoint(message.getSenderId());
+    Endpoint sender = new Endpoint(senderSlot);
     int term = message.getTerm();
     return switch (message.getBodyCase()) {
       case APPEND_REQUEST ->

@@ -11,10 +11,10 @@ import java.util.List;
 
 /**
  * Passes MicroRaft's writes to the {@link GroupLog} without waiting for the disk. Instead, {@link
- * Replica} holds each vote and acknowledgement until the log is durable, and {@link
+ * MessageRouter} holds each vote and acknowledgement until the log is durable, and {@link
  * EngineExecutor#submit} does the same for the leader's own copy.
  *
- * <p>The empty methods have nothing to store: membership is fixed, MicroRaft's snapshots have no
+ * <p>The empty methods have nothing to store: the slots are fixed, MicroRaft's snapshots have no
  * contents, and the entry that follows a truncation replaces the truncated ones.
  */
 final class EngineStore implements RaftStore {

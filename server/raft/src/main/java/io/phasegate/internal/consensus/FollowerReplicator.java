@@ -7,7 +7,6 @@ import io.phasegate.internal.consensus.protocol.AppendRequest;
 import io.phasegate.internal.consensus.protocol.AppendResponse;
 import io.phasegate.internal.consensus.protocol.Entry;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
-import io.phasegate.internal.rpc.RpcChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,8 @@ final class FollowerReplicator {
 
   private final GroupContext group;
   private final GroupLog log;
-  private final RpcChannel channel;
+  private final String peerId;
+  private final long assignmentId;
   private final int term;
 
   // From MicroRaft's latest request.
@@ -37,12 +37,15 @@ final class FollowerReplicator {
   private boolean expedited;
   private @Nullable AppendResponse lastResponse;
   private long previousIndex;
+  private long fencedIndex;
+  private int slot;
 
   /** Creates a feed that first tries to append after {@code previousIndex}. */
   FollowerReplicator(GroupContext group, String peerId, int term, long previousIndex) {
     this.group = group;
     this.log = group.log();
-    this.channel = group.getChannel(peerId);
+    this.peerId = peerId;
+    this.assignmentId = group.getMembers().getAssignmentId(peerId);
     this.term = term;
     this.previousIndex = previousIndex;
   }
@@ -50,6 +53,26 @@ final class FollowerReplicator {
   /** Returns the index through which the follower last reported a matching log. */
   long getMatchIndex() {
     return lastResponse == null ? 0 : previousIndex;
+  }
+
+  boolean isFollowerRemoved() {
+    return group.getMembers().getRole(peerId, assignmentId) == GroupMembers.Role.REMOVED;
+  }
+
+  /** Call after creation, and after each placement that still names the follower. */
+  void followPlacement() {
+    slot = group.getMembers().getSlot(peerId);
+    fencedIndex = 0;
+  }
+
+  /** Returns the follower's last {@link GroupMembers#getSlot}, also after its removal. */
+  int getSlot() {
+    return slot;
+  }
+
+  /** Sets the value of {@link AppendRequest#getFencedIndex} for the current placement. */
+  void setFencedIndex(long fencedIndex) {
+    this.fencedIndex = fencedIndex;
   }
 
   boolean isReady() {
@@ -74,19 +97,34 @@ final class FollowerReplicator {
     sendRequest();
   }
 
+  /**
+   * Takes over the request that MicroRaft has sent to the slot's former holder. It would send no
+   * other until that one had timed out.
+   */
+  void inheritRequest(FollowerReplicator predecessor) {
+    targetIndex = predecessor.targetIndex;
+    readRound = predecessor.readRound;
+    engineSequenceNumber = predecessor.engineSequenceNumber;
+  }
+
   /** Exempts the next request from postponement. */
   void expediteHeartbeat() {
     expedited = true;
   }
 
-  /** Sends the postponed heartbeat or commit index, unless a later request has carried it. */
+  /**
+   * Sends the postponed heartbeat or commit index, unless a later request has carried it. A
+   * non-voter is always due, because MicroRaft does not know it.
+   */
   void sendDueHeartbeat() {
-    if (heartbeatDue) {
+    if (heartbeatDue || !group.getMembers().isVoter(peerId)) {
       sendRequest();
     }
   }
 
-  /** Passes a response of this term to {@code engine}, and continues an unfinished catch-up. */
+  /**
+   * Passes a voter's response of this term to {@code engine}, and continues an unfinished catch-up.
+   */
   void handleResponse(PeerMessage message, Engine engine) {
     AppendResponse response = message.getAppendResponse();
     long matchIndex = Math.min(response.getMatchIndex(), getEndIndex());
@@ -96,11 +134,13 @@ final class FollowerReplicator {
       previousIndex = matchIndex;
       awaitingResponse = false;
     }
-    AppendResponse.Builder engineResponse =
-        response.toBuilder()
-            .setMatchIndex(matchIndex)
-            .setSequenceNumber(current ? engineSequenceNumber : 0);
-    engine.handleMessage(message.toBuilder().setAppendResponse(engineResponse).build());
+    if (!message.getNonVoting() && group.getMembers().isVoter(peerId)) {
+      AppendResponse.Builder engineResponse =
+          response.toBuilder()
+              .setMatchIndex(matchIndex)
+              .setSequenceNumber(current ? engineSequenceNumber : 0);
+      engine.handleMessage(message.toBuilder().setAppendResponse(engineResponse).build());
+    }
     if (canSendEntries() && previousIndex < getEndIndex()) {
       sendRequest();
     }
@@ -116,7 +156,7 @@ final class FollowerReplicator {
     return lastResponse != null && !awaitingResponse && previousIndex >= log.getBaseIndex();
   }
 
-  private void sendRequest() {
+  void sendRequest() {
     heartbeatDue = false;
     expedited = false;
     long oldestIndex = Math.min(log.getBaseIndex() + 1, log.getLastIndex());
@@ -128,6 +168,7 @@ final class FollowerReplicator {
             .setReadRound(readRound)
             .setSequenceNumber(++sequenceNumber)
             .setBaseIndex(log.getBaseIndex())
+            .setFencedIndex(fencedIndex)
             .setSnapshotRequired(lastResponse != null && previousIndex < log.getBaseIndex());
     if (canSendEntries()) {
       long endIndex = Math.min(getEndIndex(), previousIndex + MAX_REQUEST_ENTRIES);
@@ -144,7 +185,10 @@ final class FollowerReplicator {
       awaitingResponse = true;
       lastEntriesSequenceNumber = sequenceNumber;
     }
-    channel.send(
-        RaftMethods.DELIVER_MESSAGE, group.createMessage(term).setAppendRequest(request).build());
+    group
+        .getChannel(peerId)
+        .send(
+            RaftMethods.DELIVER_MESSAGE,
+            group.createMessage(peerId, term).setAppendRequest(request).build());
   }
 }

@@ -1,7 +1,5 @@
 package io.phasegate.internal.consensus;
 
-import static java.util.Objects.requireNonNull;
-
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.runtime.EventLoop;
@@ -13,18 +11,13 @@ import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the parts of one replica share.
- *
- * @param replicas the group's nodes by ID, with the preferred leader first
- */
+/** What the parts of one replica share. */
 record GroupContext(
     HostResources host,
     int groupId,
-    Map<String, Address> replicas,
+    GroupMembership membership,
     EventLoop loop,
     ChannelPool channels,
     GroupLog log) {
@@ -34,23 +27,37 @@ record GroupContext(
   }
 
   String getPreferredLeaderId() {
-    return replicas.keySet().iterator().next();
+    return getMembers().getHolderId(0);
   }
 
+  GroupMembers getMembers() {
+    return membership.getMembers();
+  }
+
+  boolean isVoter() {
+    return getMembers().getLocalRole() == GroupMembers.Role.VOTER;
+  }
+
+  /** Returns the peers that count toward quorums. */
   List<String> getPeerIds() {
-    return replicas.keySet().stream().filter(this::isPeer).toList();
-  }
-
-  boolean isPeer(String nodeId) {
-    return replicas.containsKey(nodeId) && !nodeId.equals(getNodeId());
+    return getMembers().getVoterPeerIds();
   }
 
   Address getAddress(String peerId) {
-    return requireNonNull(replicas.get(peerId));
+    return host.peerMonitor().getAddress(peerId);
   }
 
   RpcChannel getChannel(String peerId) {
     return channels.getChannel(getAddress(peerId));
+  }
+
+  /** See {@link RaftGroup#isStartConfirmed}. */
+  boolean isStartConfirmed() {
+    return host.confirmedGroupIds().contains(groupId);
+  }
+
+  void confirmStart() {
+    host.confirmedGroupIds().add(groupId);
   }
 
   GroupRequest createRequest() {
@@ -58,16 +65,24 @@ record GroupContext(
         .setGroupId(groupId)
         .setSenderId(getNodeId())
         .setIncarnation(host.incarnations().getLocal())
+        .setAssignmentId(membership.getAssignmentId())
         .build();
   }
 
-  PeerMessage.Builder createMessage(int term) {
-    return PeerMessage.newBuilder()
-        .setGroupId(groupId)
-        .setSenderId(getNodeId())
-        .setIncarnationId(host.incarnations().getLocal().getId())
-        .setTerm(term)
-        .setStartConfirmed(host.confirmedGroupIds().contains(groupId));
+  /** Call on the group's loop. */
+  PeerMessage.Builder createMessage(String peerId, int term) {
+    GroupMembers members = getMembers();
+    PeerMessage.Builder message =
+        PeerMessage.newBuilder()
+            .setGroupId(groupId)
+            .setSenderId(getNodeId())
+            .setIncarnationId(host.incarnations().getLocal().getId())
+            .setAssignmentId(membership.getAssignmentId())
+            .setPlacementVersion(members.getVersion())
+            .setNonVoting(!isVoter())
+            .setTerm(term)
+            .setStartConfirmed(isStartConfirmed());
+    return members.isPeerOutdated(peerId) ? message.setPlacement(members.getPlacement()) : message;
   }
 
   /**

@@ -7,12 +7,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A state machine for state that fits on the heap, which it saves whole in a checksummed file. */
 public final class HeapStateMachine<R> implements StateMachine<R> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(HeapStateMachine.class);
+
   private static final String FILE_NAME = "state";
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
@@ -38,22 +36,20 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
   }
 
   private final Disk disk;
-  private final Path file;
+  private final ChecksummedFile file;
   private final State<R> state;
   private long appliedIndex;
 
   /** Creates a state machine that saves {@code state} in {@code directory}. */
   public HeapStateMachine(Disk disk, Path directory, State<R> state) {
     this.disk = disk;
-    this.file = directory.resolve(FILE_NAME);
+    this.file = getFile(directory);
     this.state = state;
   }
 
   @Override
   public long loadAppliedIndex() {
-    if (disk.exists(file) && !restoreIfIntact(disk.readFile(file))) {
-      LOGGER.warn("Ignoring file={} because its checksum does not match", file);
-    }
+    file.readContents().ifPresent(this::restoreState);
     return appliedIndex;
   }
 
@@ -63,7 +59,7 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
   }
 
   @Override
-  public void setRecoveryId(int recoveryId) {
+  public void setRecoveryId(int recoveryId, boolean isRestore) {
     state.setRecoveryId(recoveryId);
   }
 
@@ -89,46 +85,42 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
 
   @Override
   public Runnable prepareSnapshot(Path directory) {
-    return prepareWrite(directory.resolve(FILE_NAME));
+    return prepareWrite(getFile(directory));
   }
 
   @Override
   public long restoreSnapshot(Path directory) {
-    ByteString contents = disk.readFile(directory.resolve(FILE_NAME));
-    if (!restoreIfIntact(contents)) {
-      throw new IllegalStateException("checksum mismatch in snapshot directory=" + directory);
-    }
-    disk.replaceFile(file, contents);
+    ByteString body =
+        getFile(directory)
+            .readContents()
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "checksum mismatch in snapshot directory=" + directory));
+    restoreState(body);
+    file.replaceContents(body);
     return appliedIndex;
   }
 
-  private Runnable prepareWrite(Path target) {
+  private ChecksummedFile getFile(Path directory) {
+    return new ChecksummedFile(disk, directory.resolve(FILE_NAME));
+  }
+
+  private Runnable prepareWrite(ChecksummedFile target) {
     ByteBuffer header =
         ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION).putLong(appliedIndex);
     ByteString body = ByteString.copyFrom(header.flip()).concat(state.serializeState());
-    return () -> disk.replaceFile(target, computeChecksum(body).concat(body));
+    return () -> target.replaceContents(body);
   }
 
-  private boolean restoreIfIntact(ByteString contents) {
-    if (contents.size() < Integer.BYTES + HEADER_BYTES) {
-      return false;
-    }
-    ByteString body = contents.substring(Integer.BYTES);
-    if (!contents.startsWith(computeChecksum(body))) {
-      return false;
-    }
+  private void restoreState(ByteString body) {
     ByteBuffer header = body.substring(0, HEADER_BYTES).asReadOnlyByteBuffer();
     int version = header.getInt();
     if (version != FORMAT_VERSION) {
-      throw new IllegalStateException("file=" + file + " has unknown formatVersion=" + version);
+      throw new IllegalStateException(
+          "file=" + file.path() + " has unknown formatVersion=" + version);
     }
     appliedIndex = header.getLong();
     state.restoreState(body.substring(HEADER_BYTES));
-    return true;
-  }
-
-  private static ByteString computeChecksum(ByteString body) {
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(Integer.BYTES).putInt(Checksums.computeCrc32c(body)).flip());
   }
 }

@@ -30,17 +30,23 @@ record HostResources(
     Incarnations incarnations,
     PeerMonitor peerMonitor,
     DelayMonitor delayMonitor,
+    DiskReserve diskReserve,
     LeadershipBalancer balancer,
     WorkerPool backgroundPool,
     WorkerPool attachmentPool,
     ChannelPool snapshotChannels,
     Semaphore downloadPermits,
+    TransferLimiter transferLimiter,
     PendingBytes pendingBytes,
     CommandOverlap commandOverlap,
     RestoreMarker restoreMarker,
     Set<Integer> confirmedGroupIds,
     long releaseOffsetNanos) {
   private static final String DIRECTORY_NAME = "raft";
+
+  static Path getRaftDirectory(Path dataDirectory) {
+    return dataDirectory.resolve(DIRECTORY_NAME);
+  }
 
   static Path getLogDirectory(Path dataDirectory) {
     return dataDirectory.resolve(DIRECTORY_NAME).resolve("log");
@@ -53,6 +59,10 @@ record HostResources(
   /** Returns the directory of snapshots in transit, which no restart needs. */
   Path getTransferDirectory() {
     return dataDirectory.resolve(DIRECTORY_NAME).resolve("transfers");
+  }
+
+  Path getIncarnationFile() {
+    return dataDirectory.resolve(DIRECTORY_NAME).resolve("incarnations");
   }
 
   Path getAuditFile() {

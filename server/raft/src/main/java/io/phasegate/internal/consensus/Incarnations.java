@@ -7,12 +7,16 @@ import io.phasegate.core.config.Address;
 import io.phasegate.internal.consensus.protocol.Incarnation;
 import io.phasegate.protocol.ErrorCode;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Fences the former process of a node whose replacement has started at another address.
@@ -25,9 +29,12 @@ import java.util.concurrent.CopyOnWriteArraySet;
 final class Incarnations {
   private static final int MAX_HEARD_COUNT = 4;
   private static final int MAX_SUPERSEDED_COUNT = 64;
+  private static final Pattern LINE_PATTERN =
+      Pattern.compile("(?m)^(?<state>heard|superseded) (?<id>[0-9a-f]{16}) (?<peerId>.+)$");
 
   private final Map<String, Set<Long>> heardIdsByPeerId = new ConcurrentHashMap<>();
   private final Map<String, Set<Long>> supersededIdsByPeerId = new ConcurrentHashMap<>();
+  private final AtomicInteger changeCount = new AtomicInteger();
   private volatile Incarnation local;
   private volatile boolean reachedByPeer;
   private volatile boolean localSuperseded;
@@ -86,8 +93,38 @@ final class Incarnations {
     return List.copyOf(heardIdsByPeerId.getOrDefault(peerId, Set.of()));
   }
 
+  /** Returns a number that rises after each change of the result of {@link #exportIds}. */
+  int getChangeCount() {
+    return changeCount.get();
+  }
+
+  /** Returns one line for each known process of a peer. */
+  String exportIds() {
+    return formatIds("heard", heardIdsByPeerId) + formatIds("superseded", supersededIdsByPeerId);
+  }
+
+  /** Adds the IDs of {@link #exportIds}. A damaged line is skipped, or names no process. */
+  void importIds(String lines) {
+    for (Matcher line = LINE_PATTERN.matcher(lines); line.find(); ) {
+      List<Long> ids = List.of(HexFormat.fromHexDigitsToLong(line.group("id")));
+      if (line.group("state").equals("heard")) {
+        addIds(heardIdsByPeerId, line.group("peerId"), ids, MAX_HEARD_COUNT);
+      } else {
+        addIds(supersededIdsByPeerId, line.group("peerId"), ids, MAX_SUPERSEDED_COUNT);
+      }
+    }
+  }
+
+  private static String formatIds(String state, Map<String, Set<Long>> idsByPeerId) {
+    StringBuilder lines = new StringBuilder();
+    idsByPeerId.forEach(
+        (peerId, ids) ->
+            ids.forEach(id -> lines.append("%s %016x %s\n".formatted(state, id, peerId))));
+    return lines.toString();
+  }
+
   /** Removes the oldest IDs above {@code maxCount}. */
-  private static void addIds(
+  private void addIds(
       Map<String, Set<Long>> idsByPeerId, String peerId, Collection<Long> newIds, int maxCount) {
     Set<Long> ids = idsByPeerId.computeIfAbsent(peerId, unused -> new CopyOnWriteArraySet<>());
     if (!ids.containsAll(newIds)) {
@@ -97,6 +134,7 @@ final class Incarnations {
           ids.remove(ids.iterator().next());
         }
       }
+      changeCount.incrementAndGet();
     }
   }
 }

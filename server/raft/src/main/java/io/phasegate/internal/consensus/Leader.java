@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.protocol.Entry;
+import io.phasegate.internal.consensus.protocol.LogPosition;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.internal.rpc.Priority;
 import java.util.ArrayList;
@@ -47,6 +48,9 @@ final class Leader<R> {
   private int targetReadyTickCount;
   private long commitIndexAtLastTick;
 
+  /** The first entry that was appended while the current placement fenced its source, or 0. */
+  private long fencedIndex;
+
   /** Creates the leader of the engine's term, whose first entry must be the last in the log. */
   Leader(GroupContext group, Engine engine, RequestQueues<R> requests) {
     this.group = group;
@@ -54,10 +58,7 @@ final class Leader<R> {
     this.term = engine.getTerm();
     this.requests = requests;
     this.targetLeaderId = group.getPreferredLeaderId();
-    for (String peerId : group.getPeerIds()) {
-      feeds.put(
-          peerId, new FollowerReplicator(group, peerId, term, group.log().getLastIndex() - 1));
-    }
+    updateFeeds(group.log().getLastIndex() - 1, group.log().getLastIndex());
   }
 
   int getTerm() {
@@ -66,6 +67,15 @@ final class Leader<R> {
 
   FollowerReplicator getFeed(String peerId) {
     return requireNonNull(feeds.get(peerId));
+  }
+
+  /** Follows a new placement, in which this replica is still a voter, and spreads it. */
+  void handlePlacementChange() {
+    updateFeeds(group.log().getCommitIndex(), group.log().getLastIndex() + 1);
+    feeds.values().forEach(FollowerReplicator::sendRequest);
+    if (fencedIndex != 0) {
+      commitEmptyEntry();
+    }
   }
 
   /** Returns the last entry that every follower has. */
@@ -141,15 +151,23 @@ final class Leader<R> {
       // Followers act on control commands, so they learn of this commit before the next tick.
       feeds.values().forEach(FollowerReplicator::expediteHeartbeat);
     }
+    if (fencedIndex != 0 && fencedIndex == group.log().getCommitIndex()) {
+      FollowerReplicator target =
+          getFeed(group.getMembers().getPlacement().getTarget().getNodeId());
+      target.setFencedIndex(fencedIndex);
+      target.sendRequest();
+    }
     serveRequests();
   }
 
   void handleResponse(PeerMessage message) {
+    group.log().syncPacedEntry();
     getFeed(message.getSenderId()).handleResponse(message, engine);
     transferIfDrained();
   }
 
   void handleTick() {
+    group.log().syncPacedEntry();
     feeds.values().forEach(FollowerReplicator::sendDueHeartbeat);
     advanceTransfer();
     commitIndexAtLastTick = group.log().getCommitIndex();
@@ -160,6 +178,7 @@ final class Leader<R> {
   /** Ends the term's work, and fails the requests in flight with {@code refusal}. */
   void stop(PhasegateException refusal) {
     stopped = true;
+    group.log().syncPacedEntry();
     if (proposalsInFlight != null) {
       PhasegateException unknownOutcome = refusal.withUnknownOutcome();
       proposalsInFlight.stream()
@@ -177,14 +196,46 @@ final class Leader<R> {
 
   /** Asks the most advanced follower to replace this stopped leader without awaiting a timeout. */
   void requestElection() {
-    PeerMessage request =
-        group
-            .createMessage(term)
-            .setElectionRequest(group.log().getPosition(group.log().getLastIndex()))
-            .build();
+    LogPosition lastPosition = group.log().getPosition(group.log().getLastIndex());
     feeds.keySet().stream()
+        .filter(group.getMembers()::isVoter)
         .max(Comparator.comparingLong(peerId -> getFeed(peerId).getMatchIndex()))
-        .ifPresent(peerId -> group.getChannel(peerId).send(RaftMethods.DELIVER_MESSAGE, request));
+        .ifPresent(
+            peerId ->
+                group
+                    .getChannel(peerId)
+                    .send(
+                        RaftMethods.DELIVER_MESSAGE,
+                        group
+                            .createMessage(peerId, term)
+                            .setElectionRequest(lastPosition)
+                            .build()));
+  }
+
+  /** {@code firstIndex} is the first entry whose acknowledgements all follow the placement. */
+  private void updateFeeds(long previousIndex, long firstIndex) {
+    GroupMembers members = group.getMembers();
+    fencedIndex = members.getPlacement().getSourceFenced() ? firstIndex : 0;
+    List<FollowerReplicator> removedFeeds =
+        feeds.values().stream().filter(FollowerReplicator::isFollowerRemoved).toList();
+    feeds.values().removeAll(removedFeeds);
+    for (String peerId : members.getPeerIds()) {
+      feeds
+          .computeIfAbsent(peerId, id -> new FollowerReplicator(group, id, term, previousIndex))
+          .followPlacement();
+    }
+    for (FollowerReplicator removedFeed : removedFeeds) {
+      if (removedFeed.getSlot() < members.getSlotCount()) {
+        getFeed(members.getHolderId(removedFeed.getSlot())).inheritRequest(removedFeed);
+      }
+    }
+  }
+
+  /** Returns whether this replica is the source of a move whose target has caught up. */
+  private boolean isLeaving() {
+    GroupMembers members = group.getMembers();
+    return members.isMoveSource(group.getNodeId())
+        && getFeed(members.getPlacement().getTarget().getNodeId()).isReady();
   }
 
   private void advanceTransfer() {
@@ -198,7 +249,7 @@ final class Leader<R> {
     }
     LeadershipBalancer balancer = group.host().balancer();
     Optional<String> fasterLeaderId =
-        group.host().delayMonitor().isSlow()
+        group.host().delayMonitor().isSlow() || isLeaving()
             ? balancer.selectSuccessor(group, this::canLead)
             : balancer.claimFasterLeader(group, this::canLead);
     targetLeaderId = fasterLeaderId.orElse(group.getPreferredLeaderId());
@@ -216,6 +267,8 @@ final class Leader<R> {
     FollowerReplicator feed = feeds.get(nodeId);
     return feed != null
         && !transferring
+        && group.getMembers().isVoter(nodeId)
+        && !group.getMembers().isMoveSource(nodeId)
         && feed.isReady()
         && feed.getMatchIndex() >= commitIndexAtLastTick
         && !group.host().peerMonitor().isSuspected(nodeId)
@@ -239,6 +292,9 @@ final class Leader<R> {
       Entry.Builder contents = Entry.newBuilder();
       for (CommandQueue.Proposal<R> proposal : proposals) {
         contents.addCommands(proposal.command()).addAllAttachments(proposal.attachments());
+      }
+      if (requests.isReleasing() && !feeds.isEmpty()) {
+        group.log().markNextEntryPaced();
       }
       engine.appendEntry(contents.build());
     }

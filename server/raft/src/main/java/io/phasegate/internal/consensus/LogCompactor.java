@@ -15,6 +15,9 @@ final class LogCompactor implements AutoCloseable {
   /** How many times its usual size the log may reach for the sake of followers that catch up. */
   private static final int MAX_RETENTION_FACTOR = 8;
 
+  /** Otherwise the log of the deletes would use up the reserve of a full disk. */
+  private static final int FULL_DISK_SEGMENT_COUNT = 2;
+
   private final HostResources host;
   private final Collection<Replica<?>> replicas;
   private final AtomicBoolean running = new AtomicBoolean();
@@ -47,7 +50,10 @@ final class LogCompactor implements AutoCloseable {
     SharedLog log = host.sharedLog();
     int segment = log.getFirstSegment();
     int segmentCount = log.getLastSegment() - segment + 1;
-    int retainedCount = host.options().retainedSegmentCount();
+    int retainedCount =
+        host.diskReserve().isFull()
+            ? FULL_DISK_SEGMENT_COUNT
+            : host.options().retainedSegmentCount();
     if (segmentCount <= retainedCount) {
       running.set(false);
       return;

@@ -10,13 +10,17 @@ import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Suspects a peer node that has disconnected or stopped pinging. Pings bypass the groups' loops,
@@ -28,7 +32,10 @@ final class PeerMonitor implements AutoCloseable {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
 
   private record Link(
-      RpcChannel channel, AtomicInteger silentTickCount, AtomicLong roundTripNanos) {}
+      Address address,
+      RpcChannel channel,
+      AtomicInteger silentTickCount,
+      AtomicLong roundTripNanos) {}
 
   private final Transport transport;
   private final Environment environment;
@@ -36,6 +43,8 @@ final class PeerMonitor implements AutoCloseable {
   private final Runnable suspicionListener;
   private final Consumer<String> supersessionListener;
   private final Map<String, Link> links = new ConcurrentSkipListMap<>();
+  private final Map<String, Address> addresses = new ConcurrentHashMap<>();
+  private final Map<Integer, List<String>> peerIdsByGroupId = new HashMap<>();
   private final Map<String, NodePing> pingsByPeerId = new ConcurrentHashMap<>();
 
   /** {@code supersessionListener} receives each refusal by {@link Incarnations} on a peer. */
@@ -52,8 +61,34 @@ final class PeerMonitor implements AutoCloseable {
     this.suspicionListener = suspicionListener;
   }
 
-  void addPeer(String nodeId, Address address) {
-    links.computeIfAbsent(nodeId, id -> openLink(address));
+  /** Takes effect for the pings at the next {@link #setPeers}. */
+  void setAddress(String nodeId, Address address) {
+    addresses.put(nodeId, address);
+  }
+
+  void setAddressIfAbsent(String nodeId, Address address) {
+    addresses.putIfAbsent(nodeId, address);
+  }
+
+  /** Returns the address of a node that any placement has named. */
+  Address getAddress(String nodeId) {
+    return requireNonNull(addresses.get(nodeId));
+  }
+
+  /** Replaces the peers of one group. The peers of all groups are monitored. */
+  synchronized void setPeers(int groupId, List<String> peerIds) {
+    peerIdsByGroupId.put(groupId, peerIds);
+    Set<String> allPeerIds = new TreeSet<>();
+    peerIdsByGroupId.values().forEach(allPeerIds::addAll);
+    links.forEach(
+        (nodeId, link) -> {
+          if (!allPeerIds.contains(nodeId) || !link.address().equals(getAddress(nodeId))) {
+            links.remove(nodeId);
+            pingsByPeerId.remove(nodeId);
+            link.channel().close();
+          }
+        });
+    allPeerIds.forEach(nodeId -> links.computeIfAbsent(nodeId, id -> openLink(getAddress(id))));
   }
 
   boolean isPeer(String nodeId) {
@@ -111,8 +146,12 @@ final class PeerMonitor implements AutoCloseable {
   /** Returns the latest ping of each peer that is not suspected. */
   List<NodePing> listLivePings() {
     return pingsByPeerId.values().stream()
-        .filter(ping -> !isSuspected(ping.getSenderId()))
+        .filter(ping -> isPeer(ping.getSenderId()) && !isSuspected(ping.getSenderId()))
         .toList();
+  }
+
+  boolean isDiskFull(String nodeId) {
+    return pingsByPeerId.getOrDefault(nodeId, NodePing.getDefaultInstance()).getDiskFull();
   }
 
   boolean isSlow(String nodeId) {
@@ -120,8 +159,9 @@ final class PeerMonitor implements AutoCloseable {
   }
 
   /** Returns the connection of the pings, on which a small call waits behind no entry. */
-  RpcChannel getChannel(String nodeId) {
-    return requireNonNull(links.get(nodeId)).channel();
+  @Nullable RpcChannel findChannel(String nodeId) {
+    Link link = links.get(nodeId);
+    return link == null ? null : link.channel();
   }
 
   boolean isSuspected(String nodeId) {
@@ -130,7 +170,8 @@ final class PeerMonitor implements AutoCloseable {
   }
 
   private Link openLink(Address address) {
-    Link link = new Link(transport.openChannel(address), new AtomicInteger(), new AtomicLong());
+    Link link =
+        new Link(address, transport.openChannel(address), new AtomicInteger(), new AtomicLong());
     link.channel()
         .addDisconnectListener(
             () -> {

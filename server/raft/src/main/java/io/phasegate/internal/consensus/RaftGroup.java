@@ -15,19 +15,26 @@ import java.util.function.Supplier;
 public interface RaftGroup<R> {
   /**
    * Returns the result of {@code command} once it is durable on a majority and applied here.
-   * Commands from one thread with one priority are applied in order. Each priority has its own
-   * limit of pending bytes, so application load cannot displace a CONTROL command.
+   * Commands from one thread with one priority and origin are applied in order. Each priority has
+   * its own limit of pending bytes, so application load cannot displace a CONTROL command.
    */
-  CompletableFuture<R> proposeCommand(ByteString command, Priority priority);
+  CompletableFuture<R> proposeCommand(ByteString command, Priority priority, CommandOrigin origin);
+
+  default CompletableFuture<R> proposeCommand(ByteString command, Priority priority) {
+    return proposeCommand(command, priority, CommandOrigin.NONE);
+  }
 
   /**
    * Stores {@code data} on the replicas, outside the log and the loop, and then proposes {@code
    * command} with the BACKGROUND priority. The state machine receives the data's location under the
    * unique {@code attachmentId}. Fails with LIMIT_EXCEEDED if a replica has too little disk space,
    * and with UNAVAILABLE if no majority stores the data.
+   *
+   * @param remainingBytes the expected size of this and the later attachments that are of use only
+   *     together, or 0 if unknown. If those fit, a replica needs less free space
    */
   CompletableFuture<R> proposeWithAttachment(
-      ByteString command, long attachmentId, ByteString data);
+      ByteString command, long attachmentId, ByteString data, long remainingBytes);
 
   /**
    * Runs {@code query} on the group's loop, on a state that includes every command acknowledged
@@ -36,11 +43,26 @@ public interface RaftGroup<R> {
    */
   <T> CompletableFuture<T> readLinearizable(Supplier<T> query);
 
+  /**
+   * Like {@link #readLinearizable}, but runs {@code query} while the peers are asked. It must have
+   * no side effect: it can run on a deposed leader, whose result is discarded, and then run again.
+   */
+  <T> CompletableFuture<T> readSpeculatively(Supplier<T> query);
+
+  /** Like {@link #readLinearizable}, but asks no peer, so a deposed leader can answer. */
+  <T> CompletableFuture<T> readUnconfirmed(Supplier<T> query);
+
   /** Returns whether the pending FOREGROUND commands need more than one entry. */
   boolean hasBacklog();
 
-  /** Returns whether FOREGROUND commands have used half of their limit of pending bytes. */
-  boolean isCongested();
+  /** Returns whether the FOREGROUND commands of {@code origin} are close to being refused. */
+  boolean isCongested(CommandOrigin origin);
+
+  /**
+   * Throws DISK_FULL on the leader if full disks leave no majority with space. Call it before a
+   * command that adds data; other commands use the disks' reserves.
+   */
+  void checkDiskSpace();
 
   /** Returns the loop that applies entries. Other groups share it, so its tasks must be short. */
   EventLoop getLoop();
@@ -62,4 +84,7 @@ public interface RaftGroup<R> {
 
   /** Returns why this replica is not a caught-up voter with a leader, or empty if it is. */
   Optional<String> findUnreadyReason();
+
+  /** Returns how far this replica is in its placement. */
+  ReplicaProgress getProgress();
 }

@@ -2,15 +2,18 @@ package io.phasegate.internal.consensus;
 
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.consensus.log.SharedLog;
+import io.phasegate.internal.consensus.protocol.GroupPlacement;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.runtime.Disk;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The Raft groups of one node, which keep their files under {@code raft/} in its data directory.
- * Call {@link #open}, {@link #addGroup} for every group, then {@link #start}.
+ * Call {@link #open}, {@link #addGroup} for every group, then {@link #start}. Groups can also be
+ * added and removed later; see {@link LocalReplicas}.
  */
 public interface RaftHost extends AutoCloseable {
   /**
@@ -44,20 +47,46 @@ public interface RaftHost extends AutoCloseable {
   }
 
   /**
-   * Adds the local replica of a group.
+   * Adds the local replica of a group that never moves.
    *
    * @param replicas the group's nodes, this one included, with the preferred leader first
    */
-  <R> RaftGroup<R> addGroup(
+  default <R> RaftGroup<R> addGroup(
       int groupId,
       List<NodeConfig> replicas,
       StateMachine<R> stateMachine,
+      LeadershipListener listener) {
+    return addGroup(groupId, GroupPlacements.createInitial(replicas), stateMachine, listener);
+  }
+
+  /**
+   * Adds the replica that {@code placement} assigns to this node. {@code stateMachine} must hold no
+   * state of another assignment.
+   */
+  <R> RaftGroup<R> addGroup(
+      int groupId,
+      GroupPlacement placement,
+      StateMachine<R> stateMachine,
       LeadershipListener listener);
+
+  /** Passes {@code placement} to an added group, which may have learned a newer one from a peer. */
+  void updatePlacement(int groupId, GroupPlacement placement);
+
+  /**
+   * Removes a replica whose assignment {@code placement} has ended, and discards its log. Once the
+   * result completes, the caller may close the state machine and add the group again.
+   */
+  CompletableFuture<Void> removeGroup(int groupId, GroupPlacement placement);
+
+  /** Returns the lowest assignment ID with which an absent group may be added. */
+  long getStoredAssignmentId(int groupId);
+
+  boolean isStarted();
 
   /** Starts every group. Does not wait for an election. */
   void start();
 
-  /** Returns the unready reason of the first group that has one. */
+  /** Returns the unready reason of the first voter that has one. */
   Optional<String> findUnreadyReason();
 
   /** Returns whether this process has started on a copy, and no operator has trusted its disk. */

@@ -22,6 +22,9 @@ import java.util.Set;
 
 /** The remote methods of a {@link RaftHost}. Only {@link #TRUST_DISK} is not between replicas. */
 public final class RaftMethods {
+  /** Of these, {@link RaftService} accepts only the role of its own node. */
+  private static final Set<Role> PEER_ROLES = Set.of(Role.TABLE, Role.QUEUE, Role.COORDINATOR);
+
   static final RpcMethod<PeerMessage, Empty> DELIVER_MESSAGE =
       definePeerMethod(100, "raft.deliverMessage", PeerMessage.parser(), Empty.parser());
   static final RpcMethod<NodePing, Empty> PING_NODE =
@@ -49,7 +52,7 @@ public final class RaftMethods {
           StoreAttachmentRequest.parser(),
           Empty.parser(),
           Priority.BACKGROUND,
-          Set.of(Role.NODE));
+          PEER_ROLES);
 
   static final RpcMethod<ReadAttachmentRequest, BytesValue> READ_ATTACHMENT =
       new RpcMethod<>(
@@ -58,7 +61,7 @@ public final class RaftMethods {
           ReadAttachmentRequest.parser(),
           BytesValue.parser(),
           Priority.BACKGROUND,
-          Set.of(Role.NODE));
+          PEER_ROLES);
 
   /** Ends the wait of a node's restarted replicas. Acknowledged writes may be lost. */
   public static final RpcMethod<TrustDiskRequest, TrustDiskResponse> TRUST_DISK =
@@ -74,7 +77,6 @@ public final class RaftMethods {
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> definePeerMethod(
       int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {
-    Set<Role> roles = Set.of(Role.NODE, Role.COORDINATOR);
-    return new RpcMethod<>(id, name, requestParser, responseParser, Priority.CONTROL, roles);
+    return new RpcMethod<>(id, name, requestParser, responseParser, Priority.CONTROL, PEER_ROLES);
   }
 }

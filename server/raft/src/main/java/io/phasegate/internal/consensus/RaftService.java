@@ -18,10 +18,13 @@ import io.phasegate.internal.runtime.DiskFile;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,11 +42,8 @@ final class RaftService {
 
   void registerHandlers(NodeContext context) {
     RpcHandlers handlers = context.handlers();
-    // A store node's certificate must not be able to append to the coordinator's log.
-    Role role =
-        context.cluster().coordinator().nodes().contains(context.node())
-            ? Role.COORDINATOR
-            : Role.NODE;
+    // A certificate must not open the log of another store, or of the coordinator.
+    Role role = context.getRole();
     handlers.registerOneWay(
         restrictMethod(RaftMethods.DELIVER_MESSAGE, role),
         (peer, message) -> deliverMessage(message));
@@ -52,8 +52,7 @@ final class RaftService {
     handlers.register(
         restrictMethod(RaftMethods.GET_REPORT, role),
         (peer, request) ->
-            callReplica(
-                    request, replica -> CompletableFuture.completedFuture(replica.createReport()))
+            createReport(request)
                 .thenApply(report -> addIncarnations(report, request.getSenderId())));
     handlers.register(
         restrictMethod(RaftMethods.COMMIT_EMPTY_ENTRY, role),
@@ -69,37 +68,58 @@ final class RaftService {
         (peer, request) -> callReplica(request.getGroup(), replica -> replica.readChunk(request)));
     handlers.register(
         restrictMethod(RaftMethods.GET_TERM, role),
-        (peer, request) ->
-            CompletableFuture.completedFuture(
-                ReplicaReport.newBuilder()
-                    .setTerm(admitRequest(request).getEngineTerm())
-                    .setIncarnationId(host.incarnations().getLocal().getId())
-                    .build()));
+        (peer, request) -> CompletableFuture.completedFuture(reportTerm(admitRequest(request))));
     handlers.register(
-        RaftMethods.STORE_ATTACHMENT,
+        restrictMethod(RaftMethods.STORE_ATTACHMENT, role),
         (peer, request) ->
             admitRequest(request.getGroup())
                 .getAttachments()
                 .replicator()
                 .storeAttachment(request));
     handlers.register(
-        RaftMethods.READ_ATTACHMENT,
+        restrictMethod(RaftMethods.READ_ATTACHMENT, role),
         (peer, request) ->
             callReplica(
                 request.getGroup(),
                 replica -> replica.getAttachments().replicator().readAttachment(request)));
-    handlers.register(RaftMethods.TRUST_DISK, (peer, request) -> trustDisk(request));
+    // An empty coordinator takes its state from the stores.
+    handlers.register(
+        RaftMethods.TRUST_DISK,
+        (peer, request) ->
+            trustDisk(request, role == Role.COORDINATOR || request.getStartsEmpty()));
     handlers.register(LeaderMethods.PROBE, (peer, request) -> answerProbe(request.getGroupId()));
+  }
+
+  /** Also answers a replica with another placement, so that both continue with the newer one. */
+  private CompletableFuture<ReplicaReport> createReport(GroupRequest request) {
+    Replica<?> replica = getReplica(request);
+    if (request.getPlacement().getVersion() == replica.getContext().getMembers().getVersion()) {
+      checkMember(replica, request);
+    }
+    host.incarnations().admitPeer(request.getSenderId(), request.getIncarnation());
+    return CompletableFuture.supplyAsync(
+        () -> {
+          replica.adoptPlacement(request.getPlacement());
+          return replica.createReport();
+        },
+        replica.getContext().loop());
+  }
+
+  private ReplicaReport reportTerm(Replica<?> replica) {
+    return ReplicaReport.newBuilder()
+        .setTerm(replica.getRole().getEngineTerm())
+        .setIncarnationId(host.incarnations().getLocal().getId())
+        .setAssignmentId(replica.getContext().membership().getAssignmentId())
+        .build();
   }
 
   private CompletableFuture<LeaderProbeResponse> answerProbe(int groupId) {
     Replica<?> replica = replicas.get(groupId);
     if (replica == null) {
       throw new PhasegateException(
-          ErrorCode.INVALID_ARGUMENT,
-          "node=" + host.nodeId() + " has no replica of group=" + groupId);
+          ErrorCode.NOT_LEADER, "node=" + host.nodeId() + " has no replica of group=" + groupId);
     }
-    return replica.answerProbe();
+    return replica.getHandle().answerProbe();
   }
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> restrictMethod(
@@ -114,18 +134,10 @@ final class RaftService {
   }
 
   private void deliverMessage(PeerMessage message) {
-    Replica<?> replica = getReplica(message.getGroupId(), message.getSenderId());
+    Replica<?> replica = replicas.get(message.getGroupId());
     // While the log cannot be written, more messages would only add to its queue.
-    if (message.getBodyCase() != PeerMessage.BodyCase.BODY_NOT_SET
-        && host.sharedLog().findFailure().isEmpty()) {
-      // Checked on the loop, so that no message takes effect after a report to the successor.
-      replica.executeTask(
-          () -> {
-            if (!host.incarnations()
-                .isSuperseded(message.getSenderId(), message.getIncarnationId())) {
-              replica.handleMessage(message);
-            }
-          });
+    if (replica != null && host.sharedLog().findFailure().isEmpty()) {
+      replica.deliverMessage(message);
     }
   }
 
@@ -133,11 +145,12 @@ final class RaftService {
       GroupRequest request, Function<Replica<?>, CompletableFuture<T>> handler) {
     Replica<?> replica = admitRequest(request);
     return CompletableFuture.<Replica<?>>completedFuture(replica)
-        .thenComposeAsync(handler, replica.getLoop());
+        .thenComposeAsync(handler, replica.getContext().loop());
   }
 
   private Replica<?> admitRequest(GroupRequest request) {
-    Replica<?> replica = getReplica(request.getGroupId(), request.getSenderId());
+    Replica<?> replica = getReplica(request);
+    checkMember(replica, request);
     host.incarnations().admitPeer(request.getSenderId(), request.getIncarnation());
     return replica;
   }
@@ -156,44 +169,79 @@ final class RaftService {
         .build();
   }
 
-  private Replica<?> getReplica(int groupId, String senderId) {
-    Replica<?> replica = replicas.get(groupId);
-    if (replica == null || !replica.getContext().isPeer(senderId)) {
-      throw new PhasegateException(
-          ErrorCode.INVALID_ARGUMENT,
-          "node=%s shares no group=%d with sender=%s; compare their cluster files"
-              .formatted(host.nodeId(), groupId, senderId));
+  private Replica<?> getReplica(GroupRequest request) {
+    Replica<?> replica = replicas.get(request.getGroupId());
+    if (replica == null) {
+      throw createNoSharedGroupException(request);
     }
     return replica;
   }
 
+  private void checkMember(Replica<?> replica, GroupRequest request) {
+    GroupMembers members = replica.getContext().getMembers();
+    if (members.getRole(request.getSenderId(), request.getAssignmentId())
+        == GroupMembers.Role.REMOVED) {
+      throw createNoSharedGroupException(request);
+    }
+  }
+
+  private PhasegateException createNoSharedGroupException(GroupRequest request) {
+    return new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT,
+        "node=%s shares no group=%d with sender=%s; a replica has moved, or their cluster files differ"
+            .formatted(host.nodeId(), request.getGroupId(), request.getSenderId()));
+  }
+
   /** Records the request durably on this node, because the coordinator may be the waiting group. */
-  private CompletableFuture<TrustDiskResponse> trustDisk(TrustDiskRequest request) {
+  private CompletableFuture<TrustDiskResponse> trustDisk(
+      TrustDiskRequest request, boolean startsEmpty) {
     if (request.getOperator().isBlank() || request.getReason().isBlank()) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "operator and reason must not be blank");
     }
-    CompletableFuture<TrustDiskResponse.Builder> response =
-        CompletableFuture.runAsync(() -> appendAuditLine(request), host.backgroundPool())
-            .thenApply(unused -> TrustDiskResponse.newBuilder());
-    for (Replica<?> replica : replicas.values()) {
-      int groupId = replica.getContext().groupId();
-      response =
-          response.thenApplyAsync(
-              builder -> replica.trustDisk() ? builder.addGroupIds(groupId) : builder,
-              replica.getLoop());
+    return selectGroupIds(replica -> !startsEmpty && replica.isWaitingWithoutLog())
+        .thenAccept(this::refuseEmptyGroups)
+        .thenRunAsync(() -> appendAuditLine(request), host.backgroundPool())
+        .thenCompose(unused -> selectGroupIds(replica -> replica.trustDisk(startsEmpty)))
+        .thenApply(groupIds -> TrustDiskResponse.newBuilder().addAllGroupIds(groupIds).build());
+  }
+
+  /** Empty disks cannot show whether a shard has moved to other nodes. */
+  private void refuseEmptyGroups(List<Integer> groupIds) {
+    if (!groupIds.isEmpty()) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "no replica that answers node=%s has data of groups=%s, which may have moved to other nodes; nothing was changed. Start every node that has a disk, also those of addedNodes. If all copies are lost, add --start-empty"
+              .formatted(host.nodeId(), groupIds));
     }
-    return response.thenApply(TrustDiskResponse.Builder::build);
+  }
+
+  /** Runs {@code action} on each replica's loop, and returns the groups for which it is true. */
+  private CompletableFuture<List<Integer>> selectGroupIds(Predicate<Replica<?>> action) {
+    CompletableFuture<List<Integer>> result = CompletableFuture.completedFuture(new ArrayList<>());
+    for (Replica<?> replica : replicas.values()) {
+      result =
+          result.thenApplyAsync(
+              groupIds -> {
+                if (action.test(replica)) {
+                  groupIds.add(replica.getContext().groupId());
+                }
+                return groupIds;
+              },
+              replica.getContext().loop());
+    }
+    return result;
   }
 
   private synchronized void appendAuditLine(TrustDiskRequest request) {
     String line =
-        "%s trust-disk node=%s operator=%s reason=%s"
+        "%s trust-disk node=%s operator=%s reason=%s%s"
             .formatted(
                 Instant.ofEpochMilli(host.environment().getWallClockMillis()),
                 host.nodeId(),
                 request.getOperator(),
-                request.getReason())
+                request.getReason(),
+                request.getStartsEmpty() ? " startsEmpty=true" : "")
             .replaceAll("\\p{Cntrl}", " ");
     LOGGER.warn("{}", line);
     try (DiskFile file = host.disk().openFile(host.getAuditFile())) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.protocol.Attachment;
 import io.phasegate.internal.rpc.Priority;
+import io.phasegate.internal.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,6 +22,7 @@ final class RequestQueues<R> {
   private final Runnable requestListener;
   private final AtomicBoolean listenerScheduled = new AtomicBoolean();
   private volatile @Nullable PhasegateException refusal;
+  private boolean releasing;
 
   /** Creates refusing queues. {@code requestListener} runs on the loop after requests arrive. */
   RequestQueues(GroupContext group, Runnable requestListener) {
@@ -32,9 +34,9 @@ final class RequestQueues<R> {
   }
 
   CompletableFuture<R> addCommand(
-      ByteString command, List<Attachment> attachments, Priority priority) {
+      ByteString command, List<Attachment> attachments, Priority priority, CommandOrigin origin) {
     return addRequest(
-        () -> commands.addCommand(command, attachments, priority),
+        () -> commands.addCommand(command, attachments, priority, origin),
         () -> {
           if (commands.isDue()) {
             scheduleListener();
@@ -57,6 +59,11 @@ final class RequestQueues<R> {
     ReadQueue.runReads(confirmedReads.takeReads());
   }
 
+  /** Returns whether the pacer is the caller of the request listener. Confined to the loop. */
+  boolean isReleasing() {
+    return releasing;
+  }
+
   boolean hasDueCommands() {
     return commands.isDue();
   }
@@ -77,8 +84,8 @@ final class RequestQueues<R> {
     return commands.hasBacklog();
   }
 
-  boolean isCongested() {
-    return commands.isCongested();
+  boolean isCongested(CommandOrigin origin) {
+    return commands.isCongested(origin);
   }
 
   void acceptRequests() {
@@ -101,7 +108,7 @@ final class RequestQueues<R> {
     try {
       result = enqueuer.get();
     } catch (PhasegateException e) {
-      return CompletableFuture.failedFuture(e);
+      return Futures.createCheapFailure(e);
     }
     // A concurrent refuseRequests may have emptied the queues before this request entered.
     currentRefusal = refusal;
@@ -125,7 +132,9 @@ final class RequestQueues<R> {
 
   private boolean releaseCommands() {
     boolean due = commands.markDue();
+    releasing = true;
     requestListener.run();
+    releasing = false;
     return due;
   }
 

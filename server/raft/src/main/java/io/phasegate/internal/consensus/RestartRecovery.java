@@ -2,6 +2,7 @@ package io.phasegate.internal.consensus;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.log.GroupLog;
+import io.phasegate.internal.consensus.protocol.GroupPlacement;
 import io.phasegate.internal.consensus.protocol.GroupRequest;
 import io.phasegate.internal.consensus.protocol.GroupState;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>An operator's decision to trust the disk, with a survey of the peers that answer.
  * </ol>
  *
+ * <p>The target of a move needs no floor if it has run since before it got its slot, because it
+ * then has no vote or counted acknowledgement to forget. Its join token proves that.
+ *
  * <p>Surveys continue until the local log reaches the floor, because the floor may name an
  * uncommitted entry that its only holder has since lost.
  */
@@ -39,22 +44,31 @@ final class RestartRecovery {
   private static final Duration SURVEY_INTERVAL = Duration.ofMillis(100);
 
   private final GroupContext group;
+  private final SurveyAdvice advice = new SurveyAdvice();
   private final Supplier<ReplicaReport> localReport;
   private final IntConsumer engineStarter;
+  private final Consumer<GroupPlacement> placementConsumer;
   private @Nullable VoteFloor floor;
   private String waitReason = "waiting for the reports of the other replicas";
   private boolean surveyed;
   private boolean trusted;
+  private boolean startsEmpty;
+  private boolean hasSurveyedLog;
   private boolean emptyEntryRequested;
   private boolean complete;
   private boolean hasBegunRecoveryTerm;
+  private long joinToken;
 
   /** {@code engineStarter} starts or restarts the engine in at least the given term. */
   RestartRecovery(
-      GroupContext group, Supplier<ReplicaReport> localReport, IntConsumer engineStarter) {
+      GroupContext group,
+      Supplier<ReplicaReport> localReport,
+      IntConsumer engineStarter,
+      Consumer<GroupPlacement> placementConsumer) {
     this.group = group;
     this.localReport = localReport;
     this.engineStarter = engineStarter;
+    this.placementConsumer = placementConsumer;
   }
 
   void queryPeers() {
@@ -62,14 +76,35 @@ final class RestartRecovery {
       return;
     }
     Map<String, CompletableFuture<ReplicaReport>> calls = new LinkedHashMap<>();
-    group.getPeerIds().forEach(id -> calls.put(id, callPeer(id, RaftMethods.GET_REPORT)));
+    GroupMembers members = group.getMembers();
+    members.listHolderPeerIds().forEach(id -> calls.put(id, callPeer(id, RaftMethods.GET_REPORT)));
     Futures.whenAllComplete(calls.values())
-        .whenCompleteAsync((unused, error) -> evaluateSurvey(calls), group.loop());
+        .whenCompleteAsync((unused, error) -> evaluateSurvey(members, calls), group.loop());
   }
 
   /** Makes the surveys in progress have no effect. */
   void cancel() {
     complete = true;
+  }
+
+  boolean hasFloor() {
+    return complete || floor != null;
+  }
+
+  /** Call once the log of a move's target can replace that of its source. Never returns 0. */
+  long issueJoinToken() {
+    if (joinToken == 0) {
+      joinToken = group.host().environment().nextRandomLong() | 1;
+      clearDataLoss();
+    }
+    return joinToken;
+  }
+
+  /** Ends the recovery if this object has issued {@code token}. */
+  void redeemJoinToken(long token) {
+    if (!complete && token != 0 && token == joinToken) {
+      completeRecovery();
+    }
   }
 
   boolean allowsMessage(PeerMessage message) {
@@ -80,14 +115,20 @@ final class RestartRecovery {
   void checkCompletion() {
     GroupLog log = group.log();
     if (!complete && floor != null && floor.isReachedBy(log.getPosition(log.getLastIndex()))) {
-      complete = true;
-      clearDataLoss();
-      if (group.host().restoreMarker().isPending(group.groupId())) {
-        log.whenSynced()
-            .thenRunAsync(
-                () -> group.host().restoreMarker().resolveGroup(group.groupId()),
-                group.host().backgroundPool());
-      }
+      completeRecovery();
+    }
+  }
+
+  private void completeRecovery() {
+    complete = true;
+    clearDataLoss();
+    if (group.host().restoreMarker().isPending(group.groupId())) {
+      group
+          .log()
+          .whenSynced()
+          .thenRunAsync(
+              () -> group.host().restoreMarker().resolveGroup(group.groupId()),
+              group.host().backgroundPool());
     }
   }
 
@@ -101,8 +142,17 @@ final class RestartRecovery {
     return complete ? Optional.empty() : Optional.of(waitReason);
   }
 
-  /** Exempts the next survey from the restart rule. Returns whether the replica was waiting. */
-  boolean trustDisk() {
+  /** Returns whether neither this replica nor a peer of its latest survey has a log. */
+  boolean isWaitingWithoutLog() {
+    return !complete && !hasSurveyedLog && group.log().getLastIndex() == 0;
+  }
+
+  /**
+   * Exempts the next survey from the restart rule, but one that finds no log only with {@code
+   * startsEmpty}. Returns whether the replica was waiting.
+   */
+  boolean trustDisk(boolean startsEmpty) {
+    this.startsEmpty = startsEmpty;
     group.host().restoreMarker().recordTrustedDisk();
     trusted = !complete;
     return trusted;
@@ -112,11 +162,27 @@ final class RestartRecovery {
   private void beginRecoveryTerm(List<ReplicaReport> reports, boolean dataLost) {
     hasBegunRecoveryTerm = true;
     int recoveryId = RecoveryTerms.getRecoveryId(VoteFloor.fromReports(reports).term()) + 1;
-    int term = RecoveryTerms.getFirstTerm(recoveryId);
+    int term =
+        isRestore(reports)
+            ? RecoveryTerms.getFirstRestoreTerm(recoveryId)
+            : RecoveryTerms.getFirstTerm(recoveryId);
     group.log().saveState(group.log().getState().toBuilder().setTerm(term).setDataLost(dataLost));
     if (floor != null) {
       engineStarter.accept(term);
     }
+  }
+
+  /**
+   * Returns whether a replica runs on a copy. One that has begun its recovery term no longer
+   * reports that, so a restore also continues while its term has no entry yet, or has a leader.
+   */
+  private static boolean isRestore(List<ReplicaReport> reports) {
+    VoteFloor highest = VoteFloor.fromReports(reports);
+    return reports.stream().anyMatch(ReplicaReport::getRestored)
+        || (RecoveryTerms.isRestore(highest.term())
+            && (RecoveryTerms.getRecoveryId(highest.position().getTerm())
+                    < RecoveryTerms.getRecoveryId(highest.term())
+                || reports.stream().anyMatch(ReplicaReport::getLeader)));
   }
 
   /** Returns whether an acknowledged write may have been only on disks that were since replaced. */
@@ -132,7 +198,7 @@ final class RestartRecovery {
    * voted.
    */
   private void markMissingLogs(List<ReplicaReport> reports) {
-    if (reports.stream().allMatch(report -> report.getPosition().getIndex() == 0)) {
+    if (!hasSurveyedLog) {
       return;
     }
     reports.replaceAll(
@@ -147,13 +213,41 @@ final class RestartRecovery {
     group.log().saveState(group.log().getState().toBuilder().setDataLost(false));
   }
 
-  private void evaluateSurvey(Map<String, CompletableFuture<ReplicaReport>> calls) {
+  private void evaluateSurvey(
+      GroupMembers members, Map<String, CompletableFuture<ReplicaReport>> calls) {
     List<ReplicaReport> reports = new ArrayList<>(List.of(localReport.get()));
     List<String> silentNodeIds = new ArrayList<>();
+    long nowNanos = group.host().environment().getMonotonicNanos();
     calls.forEach(
         (id, call) ->
-            call.handle(
-                (report, error) -> error == null ? reports.add(report) : silentNodeIds.add(id)));
+            call.whenComplete(
+                (report, error) -> {
+                  if (error == null) {
+                    reports.add(report);
+                  } else {
+                    silentNodeIds.add(id);
+                    advice.recordFailure(id, PhasegateException.from(error), nowNanos);
+                  }
+                }));
+    reports.forEach(report -> placementConsumer.accept(report.getPlacement()));
+    if (complete) {
+      return;
+    }
+
+    if (group.getMembers().getVersion() != members.getVersion()) {
+      surveyed = false;
+      queryPeers();
+      return;
+    }
+    for (ReplicaReport report : List.copyOf(reports)) {
+      // That node has yet to replace its replica of an earlier assignment.
+      if (report.getAssignmentId() != members.getAssignmentId(report.getNodeId())) {
+        reports.remove(report);
+        silentNodeIds.add(report.getNodeId());
+        advice.recordRefusal(
+            report.getNodeId(), "it keeps an earlier replica; see its unready reason", nowNanos);
+      }
+    }
     List<Long> heardIds =
         reports.stream().flatMap(report -> report.getHeardIncarnationIdsList().stream()).toList();
     if (!group.host().incarnations().supersedeProcesses(heardIds)) {
@@ -161,6 +255,8 @@ final class RestartRecovery {
       group.loop().schedule(SURVEY_INTERVAL, this::queryPeers);
       return;
     }
+    hasSurveyedLog = reports.stream().anyMatch(report -> report.getPosition().getIndex() > 0);
+    trusted &= hasSurveyedLog || startsEmpty;
     markMissingLogs(reports);
     Optional<String> reason =
         group.host().options().restartRule().findWaitReason(reports, silentNodeIds);
@@ -181,7 +277,7 @@ final class RestartRecovery {
       queryPeers();
       return;
     } else {
-      waitReason = reason.get() + "; see `phasegate replica trust-disk --help`";
+      waitReason = reason.get() + "; " + advice.getNextAction(silentNodeIds, nowNanos);
       reports.stream().filter(ReplicaReport::getLeader).forEach(this::requestEmptyEntry);
     }
     group.loop().schedule(SURVEY_INTERVAL, this::queryPeers);
@@ -208,6 +304,9 @@ final class RestartRecovery {
         .whenCompleteAsync(
             (report, error) -> {
               emptyEntryRequested = false;
+              if (error == null) {
+                placementConsumer.accept(report.getPlacement());
+              }
               // With a floor, this replica may have acknowledged the empty entry itself.
               if (error == null && floor == null) {
                 establishFloor(List.of(report));
@@ -223,17 +322,21 @@ final class RestartRecovery {
     VoteFloor newFloor = VoteFloor.fromReports(reports);
     if (floor != null && floor.isReachedBy(newFloor.position())) {
       // Every floor is safe, and one that rose with the leader's log might never be reached.
+      waitReason = describeFloor(floor);
       return;
     }
     boolean first = floor == null;
     floor = newFloor;
-    waitReason =
-        "catching up to logTerm=%d, logIndex=%d"
-            .formatted(floor.position().getTerm(), floor.position().getIndex());
+    waitReason = describeFloor(floor);
     if (first) {
       engineStarter.accept(floor.term());
     }
     checkCompletion();
+  }
+
+  private static String describeFloor(VoteFloor floor) {
+    return "catching up to logTerm=%d, logIndex=%d"
+        .formatted(floor.position().getTerm(), floor.position().getIndex());
   }
 
   private CompletableFuture<ReplicaReport> callPeer(
@@ -241,7 +344,12 @@ final class RestartRecovery {
     Incarnations incarnations = group.host().incarnations();
     return group
         .getChannel(peerId)
-        .call(method, group.createRequest(), CALL_TIMEOUT)
+        .call(
+            method,
+            group.createRequest().toBuilder()
+                .setPlacement(group.getMembers().getPlacement())
+                .build(),
+            CALL_TIMEOUT)
         .thenApply(
             report -> {
               if (incarnations.isSuperseded(peerId, report.getIncarnationId())) {

@@ -33,6 +33,13 @@ final class RestoreMarker {
     return pendingGroupIds.contains(groupId);
   }
 
+  /** Call after the last {@link #addGroup}. May block. */
+  void resolveIfNoGroups() {
+    if (presentAtStart && pendingGroupIds.isEmpty()) {
+      disk.deleteRecursively(file);
+    }
+  }
+
   /** May block. */
   void resolveGroup(int groupId) {
     if (pendingGroupIds.remove(groupId) && pendingGroupIds.isEmpty()) {

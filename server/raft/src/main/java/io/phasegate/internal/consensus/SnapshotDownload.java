@@ -15,6 +15,7 @@ import io.phasegate.protocol.ErrorCode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ final class SnapshotDownload {
   // The next chunk to request. Guarded by this.
   private int fileIndex;
   private long offset;
+
+  private volatile boolean cancelled;
 
   SnapshotDownload(GroupContext group, String leaderId) {
     this.group = group;
@@ -68,6 +71,11 @@ final class SnapshotDownload {
             host.backgroundPool());
   }
 
+  /** Fails the download once the chunks in flight have arrived. */
+  void cancel() {
+    cancelled = true;
+  }
+
   void deleteFiles() {
     host.backgroundPool().execute(() -> host.disk().deleteRecursively(directory));
   }
@@ -82,7 +90,8 @@ final class SnapshotDownload {
       done.complete(null);
       return done;
     }
-    readChunk(request, MAX_ATTEMPTS)
+    waitForRateLimit(manifest, request)
+        .thenCompose(unused -> readChunk(request, MAX_ATTEMPTS))
         .thenAcceptAsync(
             chunk ->
                 writeChunk(manifest.getFiles(request.getFileIndex()), request.getOffset(), chunk),
@@ -96,6 +105,22 @@ final class SnapshotDownload {
               }
             });
     return done;
+  }
+
+  /** A voter is not limited, because its group has less redundancy until it has caught up. */
+  private CompletableFuture<Void> waitForRateLimit(
+      SnapshotManifest manifest, ChunkRequest request) {
+    int byteCount =
+        SnapshotExporter.getChunkLength(
+            manifest.getFiles(request.getFileIndex()), request.getOffset());
+    Duration delay =
+        group.isVoter()
+            ? Duration.ZERO
+            : host.transferLimiter()
+                .reserveBytes(byteCount, host.environment().getMonotonicNanos());
+    return delay.isZero()
+        ? CompletableFuture.completedFuture(null)
+        : Futures.createDelay(host.environment(), delay);
   }
 
   private synchronized @Nullable ChunkRequest takeNextRequest(SnapshotManifest manifest) {
@@ -135,6 +160,9 @@ final class SnapshotDownload {
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
       RpcMethod<Q, R> method, Q request, int attemptCount) {
+    if (cancelled) {
+      return CompletableFuture.failedFuture(new CancellationException("the replica was removed"));
+    }
     return channel
         .call(method, request, CALL_TIMEOUT)
         .exceptionallyCompose(

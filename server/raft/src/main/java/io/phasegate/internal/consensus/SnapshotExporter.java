@@ -98,6 +98,14 @@ final class SnapshotExporter {
             });
   }
 
+  /** Deletes each snapshot once it has been created. */
+  void deleteSnapshots() {
+    exports
+        .values()
+        .forEach(export -> export.manifest.whenComplete((manifest, error) -> deleteFiles(export)));
+    exports.clear();
+  }
+
   /** The snapshot's last entry has a known term only if no other term began while it was made. */
   private SnapshotManifest checkTerm(SnapshotManifest manifest) {
     if (manifest.getTerm() != getAppliedTerm()) {

@@ -3,6 +3,7 @@ package io.phasegate.internal.consensus;
 import io.phasegate.internal.consensus.protocol.SnapshotManifest;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +23,9 @@ final class SnapshotInstaller {
   private final GroupContext group;
   private final StateApplier<?> applier;
   private final EngineOwner owner;
-  private boolean running;
+  private @Nullable SnapshotDownload runningDownload;
+  private boolean restoring;
+  private boolean cancelled;
 
   SnapshotInstaller(GroupContext group, StateApplier<?> applier, EngineOwner owner) {
     this.group = group;
@@ -31,16 +34,29 @@ final class SnapshotInstaller {
   }
 
   boolean isRunning() {
-    return running;
+    return runningDownload != null;
+  }
+
+  /** Returns whether the state is being replaced. The engine is restarted afterwards. */
+  boolean isRestoring() {
+    return restoring;
+  }
+
+  /** Ends any download soon. */
+  void cancel() {
+    cancelled = true;
+    if (runningDownload != null) {
+      runningDownload.cancel();
+    }
   }
 
   /** Starts a download, unless one is running or the node has no permit left. */
   void installSnapshot(String leaderId) {
-    if (running || !group.host().downloadPermits().tryAcquire()) {
+    if (isRunning() || !group.host().downloadPermits().tryAcquire()) {
       return;
     }
-    running = true;
     SnapshotDownload download = new SnapshotDownload(group, leaderId);
+    runningDownload = download;
     download
         .downloadFiles()
         .thenComposeAsync(
@@ -55,14 +71,14 @@ final class SnapshotInstaller {
                     error.toString());
               }
               download.deleteFiles();
-              running = false;
+              runningDownload = null;
               group.host().downloadPermits().release();
             },
             group.loop());
   }
 
   private CompletableFuture<Void> restoreSnapshot(Path directory, SnapshotManifest manifest) {
-    if (manifest.getMinimumIndex() <= group.log().getCommitIndex()) {
+    if (cancelled || manifest.getMinimumIndex() <= group.log().getCommitIndex()) {
       return CompletableFuture.completedFuture(null);
     }
     LOGGER.info(
@@ -70,10 +86,12 @@ final class SnapshotInstaller {
         group.groupId(),
         manifest.getMinimumIndex());
     owner.stopEngine();
+    restoring = true;
     return applier
         .restoreSnapshot(directory, manifest)
         .whenCompleteAsync(
             (unused, error) -> {
+              restoring = false;
               if (error == null) {
                 owner.restartEngine(manifest.getTerm());
               } else {

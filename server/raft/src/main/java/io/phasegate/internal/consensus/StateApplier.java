@@ -141,7 +141,8 @@ final class StateApplier<R> {
       return;
     }
     appliedIndex = index;
-    stateMachine.setRecoveryId(RecoveryTerms.getRecoveryId(log.getTerm(index)));
+    int term = log.getTerm(index);
+    stateMachine.setRecoveryId(RecoveryTerms.getRecoveryId(term), RecoveryTerms.isRestore(term));
     Entry entry = log.readEntry(index);
     if (entry.getCommandsCount() > 0) {
       stateMachine.setAttachments(entry.getAttachmentsList());

@@ -33,8 +33,10 @@ public interface StateMachine<R> {
    * Called on the group's loop before each committed entry, also one without commands. {@code
    * recoveryId} starts at 0, and rises when an operator has trusted a disk: committed entries may
    * then be missing from the state.
+   *
+   * @param isRestore whether that recovery began on a copy of a data directory
    */
-  default void setRecoveryId(int recoveryId) {}
+  default void setRecoveryId(int recoveryId, boolean isRestore) {}
 
   /** Returns what holds the attachments of this group's commands, if they can have any. */
   default Optional<AttachmentOwner> findAttachmentOwner() {

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.runtime.DiskFile;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -17,10 +18,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 
 /** The operating system's file system. */
 public final class SystemDisk implements Disk {
+  /** A larger unsynced write would delay the syncs of the log. */
+  private static final int EXTENSION_BLOCK_BYTES = 128 << 10;
+
   @Override
   public DiskFile openFile(Path file) {
     return callUnchecked(
@@ -106,8 +111,29 @@ public final class SystemDisk implements Disk {
   }
 
   @Override
+  public long countBytes(Path directory) {
+    // Unlike those of Files, these methods do not fail for a file that was just deleted.
+    File[] files = directory.toFile().listFiles();
+    return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
+  }
+
+  @Override
   public long getTotalBytes(Path directory) {
     return directory.toFile().getTotalSpace();
+  }
+
+  @Override
+  public long extendFile(Path file, long minBytes) {
+    try (DiskFile output = openFile(file)) {
+      // A file system that compresses would store zeros in no space.
+      byte[] block = new byte[EXTENSION_BLOCK_BYTES];
+      new Random(output.getSize()).nextBytes(block);
+      while (output.getSize() < minBytes) {
+        output.write(output.getSize(), ByteBuffer.wrap(block));
+        output.sync();
+      }
+      return output.getSize();
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.phasegate.internal.consensus;
 
 import io.phasegate.internal.consensus.protocol.GroupRequest;
+import io.phasegate.internal.rpc.RpcChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,6 @@ final class TermVerifier {
 
   private final GroupContext group;
   private final GroupRequest request;
-  private final List<String> peerIds;
 
   /** The first peer to ask. It moves past a peer that has failed to confirm. */
   private volatile int firstPeerIndex;
@@ -22,7 +22,6 @@ final class TermVerifier {
   TermVerifier(GroupContext group) {
     this.group = group;
     this.request = group.createRequest();
-    this.peerIds = group.getPeerIds();
   }
 
   /**
@@ -31,34 +30,43 @@ final class TermVerifier {
    */
   CompletableFuture<Boolean> verifyTerm(int term) {
     CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(true);
+    GroupMembers members = group.getMembers();
+    List<String> peerIds = members.getVoterPeerIds();
+    if (members.getLocalRole() != GroupMembers.Role.VOTER
+        || peerIds.size() < members.getSlotCount() / 2) {
+      return CompletableFuture.completedFuture(false);
+    }
     int firstIndex = firstPeerIndex;
     if (!peerIds.isEmpty()
         && group.host().peerMonitor().isSlow(peerIds.get(firstIndex % peerIds.size()))) {
       firstIndex++;
     }
-    for (int offset = 0; offset < group.replicas().size() / 2; offset++) {
+    for (int offset = 0; offset < members.getSlotCount() / 2; offset++) {
       confirmed =
           confirmed.thenCombine(
-              askPeer((firstIndex + offset) % peerIds.size(), term), Boolean::logicalAnd);
+              askPeer(members, (firstIndex + offset) % peerIds.size(), term), Boolean::logicalAnd);
     }
     return confirmed;
   }
 
-  private CompletableFuture<Boolean> askPeer(int peerIndex, int term) {
-    return group
-        .host()
-        .peerMonitor()
-        .getChannel(peerIds.get(peerIndex))
+  private CompletableFuture<Boolean> askPeer(GroupMembers members, int peerIndex, int term) {
+    String peerId = members.getVoterPeerIds().get(peerIndex);
+    RpcChannel channel = group.host().peerMonitor().findChannel(peerId);
+    if (channel == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return channel
         .call(RaftMethods.GET_TERM, request, CALL_TIMEOUT)
         .handle(
             (report, error) -> {
               boolean confirmed =
                   error == null
                       && report.getTerm() == term
+                      && report.getAssignmentId() == members.getAssignmentId(peerId)
                       && !group
                           .host()
                           .incarnations()
-                          .isSuperseded(peerIds.get(peerIndex), report.getIncarnationId());
+                          .isSuperseded(peerId, report.getIncarnationId());
               if (!confirmed) {
                 firstPeerIndex = peerIndex + 1;
               }

@@ -11,7 +11,7 @@ import java.util.List;
  * if it had voted in {@code term} and held a log that ends at {@code position}.
  */
 record VoteFloor(int term, LogPosition position) {
-  private static final Comparator<LogPosition> POSITION_ORDER =
+  static final Comparator<LogPosition> POSITION_ORDER =
       Comparator.comparingInt(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
 
   static VoteFloor fromReports(List<ReplicaReport> reports) {

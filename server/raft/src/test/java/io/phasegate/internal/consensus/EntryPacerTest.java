@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 final class EntryPacerTest {
   @Test
-  void alternatesTableAndQueueNodesWithinTheInterval() {
+  void alternatesTheTableAndTheQueueWithinTheInterval() {
     List<NodeConfig> nodes =
         IntStream.range(0, 6)
             .mapToObj(index -> new NodeConfig("node" + index, new Address("host", 7000 + index), 0))
@@ -35,7 +35,7 @@ final class EntryPacerTest {
                 createStore(nodes.subList(3, 6))));
 
     assertThat(nodes.stream().map(node -> EntryPacer.computeOffsetNanos(cluster, node) / 1000))
-        .containsExactly(0L, 1333L, 2666L, 666L, 2000L, 3333L);
+        .containsExactly(0L, 0L, 0L, 2000L, 2000L, 2000L);
   }
 
   private static StoreConfig createStore(List<NodeConfig> nodes) {

@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node moves to another address, while its former process keeps running. */
 final class ReplacementTest {
@@ -32,13 +31,27 @@ final class ReplacementTest {
     assertThat(otherNode.host.findUnreadyReason().orElseThrow()).contains("no peer has reached");
   }
 
+  /** The second peer restarts with the former address, and so could form another majority. */
   @Test
-  @ExpectedToFail("It answers NOT_LEADER, so a client with its address never calls the successor")
-  void processThatNoPeerReachesRefusesAsUnavailable() {
-    TestNode<ValueList> otherNode =
-        startUnreachedNode(new SimulatedCluster(3, RaftOptions.DEFAULT));
+  void peersRememberPausedProcessThroughTheirRestart() {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.commitValues(5);
+    cluster.runForSeconds(1);
+    TestNode<ValueList> formerNode = cluster.nodes.remove(0);
+    SimulatedProcess formerProcess = cluster.processes.remove(0);
+    formerProcess.pause();
 
-    assertRefusesAsUnavailable(otherNode);
+    cluster.stopNodes(1, 2);
+    cluster.startNodes(2);
+    cluster.configs.set(0, new NodeConfig("replica0", new Address("other-host", 7000), 0));
+    cluster.disks.set(0, new SimulatedDisk());
+    cluster.startNodes(0, 1);
+    cluster.runForSeconds(3);
+    formerProcess.resume();
+    cluster.runForSeconds(3);
+
+    assertThat(formerNode.host.findUnreadyReason().orElse(""))
+        .endsWith("another process has started as node=replica0");
   }
 
   private static TestNode<ValueList> startUnreachedNode(SimulatedCluster cluster) {

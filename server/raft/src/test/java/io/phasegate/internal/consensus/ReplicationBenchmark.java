@@ -50,7 +50,7 @@ public final class ReplicationBenchmark {
           GroupRequest.parser(),
           Empty.parser(),
           Priority.FOREGROUND,
-          Set.of(Role.NODE));
+          Set.of(Role.TABLE));
 
   private final SystemEnvironment environment = new SystemEnvironment();
   private final List<RaftGroup<Empty>> groups = new ArrayList<>();
@@ -93,7 +93,7 @@ public final class ReplicationBenchmark {
     RaftHost host = RaftHost.open(context, new SystemDisk());
     ChannelPool channels = new ChannelPool(transport);
     for (int groupId = 0; groupId < groupCount; groupId++) {
-      List<NodeConfig> replicas = TestNode.getReplicas(cluster, groupId);
+      List<NodeConfig> replicas = TestNode.getReplicas(cluster.coordinator().nodes(), groupId);
       groups.add(
           host.addGroup(
               groupId,

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -37,6 +38,20 @@ final class ReplicationTest {
     assertThat(refusal.getCode()).isEqualTo(ErrorCode.NOT_LEADER);
     assertThat(refusal.getFailure().getLeaderNodeId()).isEqualTo("replica0");
     assertThat(refusal.isOutcomeUnknown()).isFalse();
+  }
+
+  @Test
+  void busyFollowerAppliesEntriesInBatchesAndTheRestWhenIdle() {
+    List<Long> leaderValues = cluster.nodes.get(0).states.get(0).values;
+    List<Long> followerValues = cluster.nodes.get(1).states.get(0).values;
+    Set<Integer> followerSizes = new TreeSet<>();
+    for (int index = 0; index < 200; index++) {
+      simulation.awaitResult(cluster.appendValue(0));
+      followerSizes.add(followerValues.size());
+    }
+
+    assertThat(followerSizes).hasSizeBetween(10, 50);
+    cluster.waitUntil(() -> followerValues.equals(leaderValues));
   }
 
   @Test
@@ -64,6 +79,20 @@ final class ReplicationTest {
   }
 
   @Test
+  void deposedLeaderDiscardsResultOfSpeculativeRead() {
+    cluster.isolateNode(0);
+    cluster.waitUntil(() -> cluster.getGroup(1).isLeader() || cluster.getGroup(2).isLeader());
+    simulation.getNetwork().healPartitions();
+    AtomicInteger runCount = new AtomicInteger();
+
+    CompletableFuture<Integer> read =
+        cluster.getGroup(0).readSpeculatively(runCount::incrementAndGet);
+
+    assertThat(awaitFailure(read).getCode()).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(runCount).hasValue(1);
+  }
+
+  @Test
   void readDoesNotWaitForSyncOfEntryInFlight() {
     cluster.nodesWithHungDisk.addAll(List.of(0, 1, 2));
     CompletableFuture<Integer> append = cluster.appendValue(0);
@@ -77,8 +106,10 @@ final class ReplicationTest {
   @ValueSource(ints = {1, 2})
   void servesReadWithOnePausedFollower(int follower) {
     cluster.processes.get(follower).pause();
+    CompletableFuture<Integer> speculative = cluster.getGroup(0).readSpeculatively(() -> 2);
 
     assertThat(simulation.awaitResult(cluster.getGroup(0).readLinearizable(() -> 1))).isEqualTo(1);
+    assertThat(simulation.awaitResult(speculative)).isEqualTo(2);
   }
 
   @Test

@@ -192,7 +192,7 @@ final class RestartTest {
     SimulatedCluster cluster = new SimulatedCluster(3, SimulatedCluster.SMALL_LOG);
     cluster.commitValues(500);
     cluster.stopNodes(B);
-    cluster.disks.get(B).deleteRecursively(cluster.getDataDirectory(B).resolve("state-0"));
+    cluster.disks.get(B).deleteRecursively(cluster.getDataDirectory(B).resolve("state/0"));
 
     cluster.startNodes(B);
 
@@ -280,6 +280,27 @@ final class RestartTest {
     assertThat(trustDisk(cluster, A, "two machines failed")).containsExactly(0);
 
     cluster.verifyGroups();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyHolderOfASlotCanRaiseTheTerm(boolean holdsSlot) {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.commitValues(10);
+    ReplicaReport sender = fetchReport(cluster, B);
+
+    openChannel(cluster, A)
+        .send(
+            RaftMethods.DELIVER_MESSAGE,
+            PeerMessage.newBuilder()
+                .setSenderId(holdsSlot ? sender.getNodeId() : "other")
+                .setIncarnationId(sender.getIncarnationId())
+                .setTerm(1000)
+                .setVoteRequest(LogPosition.newBuilder().setTerm(999).setIndex(999))
+                .build());
+    cluster.runForSeconds(1);
+
+    assertThat(fetchReport(cluster, A).getTerm() >= 1000).isEqualTo(holdsSlot);
   }
 
   @Test

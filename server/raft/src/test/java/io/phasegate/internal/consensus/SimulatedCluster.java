@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.consensus.protocol.GroupPlacement;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedProcess;
@@ -36,6 +37,9 @@ final class SimulatedCluster {
   final List<SimulatedDisk> disks = new ArrayList<>();
   final List<History> histories = new ArrayList<>();
 
+  /** The latest placement of each group, which a {@link MoveDriver} changes. */
+  final List<GroupPlacement> placements = new ArrayList<>();
+
   /** The running nodes and their processes, by node index. */
   final Map<Integer, TestNode<ValueList>> nodes = new TreeMap<>();
 
@@ -44,20 +48,31 @@ final class SimulatedCluster {
   IntPredicate hasSlowDisk = index -> false;
   Duration maxSyncDelay = Duration.ofMillis(4);
   Duration backgroundDelay = Duration.ZERO;
+  boolean startsTableNodes;
   private final RaftOptions options;
+  private final int replicaCount;
 
   /** Bootstraps and starts every node, and waits until the preferred leaders lead. */
-  SimulatedCluster(long seed, int nodeCount, int groupCount, RaftOptions options) {
+  SimulatedCluster(
+      long seed, int replicaCount, int spareNodeCount, int groupCount, RaftOptions options) {
+    this.replicaCount = replicaCount;
     this.simulation = new Simulation(seed);
     this.options = options;
     IntStream.range(0, groupCount).forEach(groupId -> histories.add(new History()));
-    for (int index = 0; index < nodeCount; index++) {
+    for (int index = 0; index < replicaCount + spareNodeCount; index++) {
       configs.add(new NodeConfig("replica" + index, new Address("host" + index, 7000), 0));
       disks.add(new SimulatedDisk());
       RaftHost.bootstrapNode(disks.get(index), getDataDirectory(index));
     }
+    IntStream.range(0, groupCount)
+        .forEach(
+            id -> placements.add(TestNode.createPlacement(configs.subList(0, replicaCount), id)));
     startAllNodes();
     waitUntilBalanced();
+  }
+
+  SimulatedCluster(long seed, int nodeCount, int groupCount, RaftOptions options) {
+    this(seed, nodeCount, 0, groupCount, options);
   }
 
   SimulatedCluster(int nodeCount, RaftOptions options) {
@@ -72,6 +87,36 @@ final class SimulatedCluster {
     return nodes.get(nodeIndex).groups.get(0);
   }
 
+  List<String> listStateDirectories(int index) {
+    return disks.get(index).listNames(getDataDirectory(index).resolve("state"));
+  }
+
+  int getNodeIndex(GroupPlacement.Assignment assignment) {
+    return configs.stream().map(NodeConfig::id).toList().indexOf(assignment.getNodeId());
+  }
+
+  /** Returns the running nodes that have a replica of {@code groupId}. */
+  List<TestNode<ValueList>> listNodes(int groupId) {
+    return nodes.values().stream().filter(node -> node.groups.containsKey(groupId)).toList();
+  }
+
+  String describeNodes() {
+    StringBuilder description = new StringBuilder();
+    nodes.forEach(
+        (index, node) ->
+            node.groups
+                .values()
+                .forEach(
+                    group ->
+                        description.append(
+                            "%nnode=%d %s %s"
+                                .formatted(
+                                    index,
+                                    group.getProgress(),
+                                    group.findUnreadyReason().orElse("")))));
+    return description.toString();
+  }
+
   String getUnreadyReason(int index) {
     return nodes.get(index).host.findUnreadyReason().orElse("");
   }
@@ -84,14 +129,22 @@ final class SimulatedCluster {
             new SlowDiskEnvironment(process, () -> drawSyncDelay(index), () -> backgroundDelay);
         NodeContext context =
             TestNode.createContext(
-                TestNode.createCluster(configs, DATA_DIRECTORY),
+                startsTableNodes
+                    ? TestNode.createTableCluster(configs, DATA_DIRECTORY)
+                    : TestNode.createCluster(configs, DATA_DIRECTORY),
                 index,
                 environment,
                 process.createTransport());
         processes.put(index, process);
         nodes.put(
             index,
-            new TestNode<>(context, disks.get(index), options, histories.size(), ValueList::new));
+            new TestNode<>(
+                context,
+                disks.get(index),
+                options,
+                histories.size(),
+                replicaCount,
+                ValueList::new));
       }
     }
   }
@@ -152,7 +205,11 @@ final class SimulatedCluster {
 
   Optional<Integer> findLeader() {
     return nodes.keySet().stream()
-        .filter(index -> !processes.get(index).isPaused() && getGroup(index).isLeader())
+        .filter(
+            index ->
+                !processes.get(index).isPaused()
+                    && getGroup(index) != null
+                    && getGroup(index).isLeader())
         .findFirst();
   }
 
@@ -167,7 +224,8 @@ final class SimulatedCluster {
       throw new AssertionError(
           e.getMessage()
               + "; unreadyReasons="
-              + nodes.keySet().stream().map(this::getUnreadyReason).toList(),
+              + nodes.keySet().stream().map(this::getUnreadyReason).toList()
+              + describeNodes(),
           e);
     }
   }
@@ -175,9 +233,14 @@ final class SimulatedCluster {
   void waitUntilBalanced() {
     waitUntil(
         () ->
-            IntStream.range(0, histories.size())
-                    .allMatch(id -> nodes.get(id % configs.size()).groups.get(id).isLeader())
+            IntStream.range(0, histories.size()).allMatch(this::isLedByPreferredLeader)
                 && nodes.values().stream().allMatch(TestNode::isReady));
+  }
+
+  private boolean isLedByPreferredLeader(int groupId) {
+    RaftGroup<Integer> group =
+        nodes.get(getNodeIndex(placements.get(groupId).getSlots(0))).groups.get(groupId);
+    return group != null && group.isLeader();
   }
 
   /** Requires each group to commit a new value on every running node, then checks its history. */
@@ -189,20 +252,20 @@ final class SimulatedCluster {
       for (int second = 0;
           second < TIMEOUT.toSeconds() && history.getAcknowledgedCount() == acknowledgedCount;
           second++) {
-        nodes.values().forEach(node -> history.appendValue(node.groups.get(id)));
+        listNodes(id).forEach(node -> history.appendValue(node.groups.get(id)));
         runForSeconds(1);
       }
       waitUntil(
           () ->
               history.getAcknowledgedCount() > acknowledgedCount
                   && nodes.values().stream().allMatch(TestNode::isReady)
-                  && nodes.values().stream()
+                  && listNodes(id).stream()
                           .map(node -> node.states.get(id).values.size())
                           .distinct()
                           .count()
                       == 1);
       List<List<Long>> distinctStates =
-          nodes.values().stream().map(node -> node.states.get(id).values).distinct().toList();
+          listNodes(id).stream().map(node -> node.states.get(id).values).distinct().toList();
       assertThat(distinctStates.size()).as("distinct replica states").isEqualTo(1);
       assertThat(history.findViolations(distinctStates.get(0))).isEmpty();
     }

@@ -29,6 +29,11 @@ final class SlowNodeTest {
 
   @Test
   void leadershipLeavesStarvedProcess() {
+    // A coordinator keeps its leadership, because its load would follow it.
+    cluster.startsTableNodes = true;
+    cluster.stopNodes(0, 1, 2);
+    cluster.startAllNodes();
+    cluster.waitUntilBalanced();
     runWrites(5);
     for (int cycle = 0; cycle < 120; cycle++) {
       cluster.findLeader().ifPresent(cluster::appendValue);

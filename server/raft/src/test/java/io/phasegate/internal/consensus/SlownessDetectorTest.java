@@ -22,4 +22,22 @@ final class SlownessDetectorTest {
             NodePing.newBuilder().setSlow(slowPeerCount > 1).build()));
     assertThat(detector.isSlow()).isEqualTo(expectedSlow);
   }
+
+  @ParameterizedTest
+  @CsvSource({"40, 0, false", "0, 40, true"})
+  void coordinatorIsNotSlowBecauseOfItsLoad(
+      long loadMillis, long syncMillis, boolean expectedSlow) {
+    SlownessDetector detector = SlownessDetector.createForCoordinator();
+    NodeDelays delays =
+        NodeDelays.newBuilder()
+            .setSchedulingNanos(loadMillis * 1_000_000)
+            .setRoundTripNanos(loadMillis * 1_000_000)
+            .setSyncNanos(syncMillis * 1_000_000)
+            .build();
+    for (int index = 0; index < 100; index++) {
+      detector.recordWindow(
+          index, delays, List.of(NodePing.getDefaultInstance(), NodePing.getDefaultInstance()));
+    }
+    assertThat(detector.isSlow()).isEqualTo(expectedSlow);
+  }
 }

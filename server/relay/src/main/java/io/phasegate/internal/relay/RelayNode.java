@@ -2,9 +2,10 @@ package io.phasegate.internal.relay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.config.PlacementEntries;
 import io.phasegate.internal.membership.LinkKeepalive;
 import io.phasegate.internal.membership.SessionMethods;
 import io.phasegate.internal.protocol.ForwardRequest;
@@ -17,12 +18,14 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /**
  * Forwards the calls of applications to the store nodes of its group, and to those of another group
@@ -44,28 +47,34 @@ public final class RelayNode implements NodeService {
   private static final int MAX_LONG_POLL_COUNT = 16_384;
 
   private final ChannelPool channels;
-  private final Map<String, RelayTarget> targetsByAddress = new LinkedHashMap<>();
+  private final Map<Address, RelayTarget> allTargets = new ConcurrentHashMap<>();
+  private final Supplier<Map<String, RelayTarget>> targetsByAddress;
+  private final RelayPlacement placement;
   private final LinkKeepalive keepalive;
   private final Semaphore longPollPermits = new Semaphore(MAX_LONG_POLL_COUNT);
 
   private RelayNode(NodeContext context) {
-    RelayConfig relay = context.cluster().relay();
-    int group = relay.nodes().indexOf(context.node()) % relay.groupCount();
     channels = new ChannelPool(context.transport());
+    targetsByAddress =
+        channels.getPlacement().deriveFromNodes(entries -> createTargets(context, entries));
+    placement = new RelayPlacement(context, channels);
+    keepalive = LinkKeepalive.start(context.environment(), placement::listGroupChannels);
+  }
+
+  private Map<String, RelayTarget> createTargets(NodeContext context, PlacementEntries entries) {
+    Map<String, RelayTarget> targets = new HashMap<>();
     for (Map.Entry<StoreKind, StoreConfig> store : context.cluster().stores().entrySet()) {
-      for (NodeConfig node : store.getValue().nodes()) {
-        targetsByAddress.put(
+      for (NodeConfig node : entries.listNodes(store.getKey(), store.getValue())) {
+        targets.put(
             node.address().toString(),
-            new RelayTarget(
-                context.environment(), store.getKey(), channels.getChannel(node.address())));
+            allTargets.computeIfAbsent(
+                node.address(),
+                address ->
+                    new RelayTarget(
+                        context.environment(), store.getKey(), channels.getChannel(address))));
       }
     }
-    keepalive =
-        LinkKeepalive.start(
-            context.environment(),
-            context.cluster().listRelayedAddresses(group).stream()
-                .map(channels::getChannel)
-                .toList());
+    return targets;
   }
 
   public static RelayNode start(NodeContext context) {
@@ -78,20 +87,22 @@ public final class RelayNode implements NodeService {
       context.handlers().register(method, (peer, request) -> node.forwardCall(method, request));
     }
     context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
-    RelayLinkService links = new RelayLinkService(context, node.channels);
+    RelayLinkService links = new RelayLinkService(context, node.channels, node.placement);
     context
         .handlers()
         .register(RelayMethods.CHECK_LINKS, (peer, request) -> links.checkLinks(request));
+    node.placement.schedulePoll(/* pollCount= */ 0);
     return node;
   }
 
   private CompletableFuture<Empty> forwardCall(RpcMethod<?, ?> forward, ForwardRequest request) {
-    RelayTarget target = targetsByAddress.get(request.getAddress());
+    RelayTarget target = targetsByAddress.get().get(request.getAddress());
     if (target == null) {
-      // Retryable, because cluster files differ while the replacement of a node is rolled out.
+      // Retryable, because the application can learn of a node before the relay does.
+      placement.searchCluster();
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
-          "address=" + request.getAddress() + " is not a store node of this relay's cluster file");
+          "address=" + request.getAddress() + " is not a store node that this relay knows");
     }
     if (request.getMethodId() < 1 || request.getMethodId() > MAX_METHOD_ID) {
       throw new PhasegateException(
@@ -145,6 +156,7 @@ public final class RelayNode implements NodeService {
 
   @Override
   public void close() {
+    placement.close();
     keepalive.close();
     channels.close();
   }

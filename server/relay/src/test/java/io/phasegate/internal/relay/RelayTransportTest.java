@@ -51,7 +51,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RelayTransportTest {
   private static final RpcMethod<FleetState, FleetState> ECHO =
@@ -348,7 +347,17 @@ class RelayTransportTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a process has three alternates", withExceptions = AssertionError.class)
+  void firstLinkCheckAfterCutPassesThroughAlternateThatHasAnswered() {
+    simulation.getNetwork().dropTraffic("relay-0", "cache-0");
+    findUnreachableNodes(2);
+    assertThat(findUnreachableNodes(402)).isEmpty();
+
+    simulation.getNetwork().dropTraffic("relay-0", "cache-3");
+
+    assertThat(findUnreachableNodes(602)).isEmpty();
+  }
+
+  @Test
   void linkCheckReachesEachNodeThatOnlyOneRelayReaches() {
     for (int index = 0; index < relays.size(); index++) {
       for (NodeConfig relay : relays) {
@@ -357,9 +366,16 @@ class RelayTransportTest {
         }
       }
     }
-    findUnreachableNodes(2);
+    for (long checkId = 2; checkId < 120_000; checkId += 400) {
+      findUnreachableNodes(checkId);
+      simulation.runFor(Duration.ofMillis(200));
+    }
 
-    assertThat(findUnreachableNodes(402)).isEmpty();
+    assertThat(findUnreachableNodes(120_002)).isEmpty();
+    // A node that an alternate reaches gets its route at the first call.
+    nodes.forEach(node -> callNode(node, REQUEST));
+    simulation.runFor(Duration.ofSeconds(5));
+    nodes.forEach(this::assertEchoed);
   }
 
   @Test

@@ -7,8 +7,11 @@ import static io.phasegate.store.conformance.StoreFixtures.createHeader;
 import static io.phasegate.store.conformance.StoreFixtures.createScan;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.CheckFenceRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.Envelope;
@@ -46,9 +49,21 @@ public abstract class FencedStoreConformance extends FencedStoreFixture {
   void refusesWriteBelowFenceAndReturnsFence() {
     raiseFence(2, 1, 1, 2);
     Failure failure = assertFailure(writeRecord(1, "a", OLD_RECORD), ErrorCode.STALE_EPOCH);
-    assertThat(failure.getFence()).isEqualTo(createState(2, 1, 1, 2));
+    assertThat(failure.getFence()).isEqualTo(createFence(2, 1, 1, 2));
     assertThat(failure.getOutcomeUnknown()).isFalse();
     assertThat(countRecords()).isEmpty();
+  }
+
+  @Test
+  void checksFenceWithoutRecord() {
+    assumeFalse(getStore() instanceof CacheStore, "only a table or a queue renews leases");
+    raiseFence(2, 1, 1, 2);
+    CheckFenceRequest.Builder request = CheckFenceRequest.newBuilder().setHeader(createHeader(2));
+    awaitResult(getStore().checkFence(request.build()));
+    raiseFence(3, 2, 1, 2);
+    Failure failure = assertFailure(getStore().checkFence(request.build()), ErrorCode.STALE_EPOCH);
+    assertThat(failure.getFence()).isEqualTo(createState(3, 2, 1, 2));
+    awaitResult(getStore().checkFence(request.setHeader(createHeader(4)).build()));
   }
 
   @Test

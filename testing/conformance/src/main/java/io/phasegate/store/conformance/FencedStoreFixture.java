@@ -34,9 +34,14 @@ public abstract class FencedStoreFixture {
   /** Waits for {@code future}, and returns its value or throws its {@code PhasegateException}. */
   protected abstract <T> T awaitResult(CompletableFuture<T> future);
 
-  /** Raises the fence of every shard to {@link StoreFixtures#createState}. */
+  /** Returns {@link StoreFixtures#createState}, with whatever else the store needs in a fence. */
+  protected FleetState createFence(long epoch, int writeVersion, Integer... liveVersions) {
+    return createState(epoch, writeVersion, liveVersions);
+  }
+
+  /** Raises the fence of every shard to {@link #createFence}. */
   protected final void raiseFence(long epoch, int writeVersion, Integer... liveVersions) {
-    FleetState state = createState(epoch, writeVersion, liveVersions);
+    FleetState state = createFence(epoch, writeVersion, liveVersions);
     for (int shard = 0; shard < getStore().getShardCount(); shard++) {
       awaitResult(
           getStore()

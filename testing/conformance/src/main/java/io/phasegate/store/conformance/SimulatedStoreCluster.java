@@ -32,7 +32,10 @@ public final class SimulatedStoreCluster implements AutoCloseable {
 
   private final Simulation simulation;
   private final StoreConfig store;
-  private final ClusterConfig cluster;
+  private final StoreKind kind;
+  private final Path dataDirectory;
+  private final CoordinatorConfig coordinator;
+  private final Supplier<Disk> diskFactory;
   private final BiFunction<NodeContext, Disk, NodeService> nodeFactory;
   private final Map<NodeConfig, Disk> disks = new HashMap<>();
   private final Map<NodeConfig, RunningNode> runningNodes = new LinkedHashMap<>();
@@ -48,6 +51,9 @@ public final class SimulatedStoreCluster implements AutoCloseable {
       Supplier<Disk> diskFactory,
       BiFunction<NodeContext, Disk, NodeService> nodeFactory) {
     this.simulation = simulation;
+    this.kind = kind;
+    this.dataDirectory = dataDirectory;
+    this.diskFactory = diskFactory;
     this.nodeFactory = nodeFactory;
     List<NodeConfig> nodes =
         IntStream.range(0, REPLICA_COUNT).mapToObj(index -> createNode("store-" + index)).toList();
@@ -58,10 +64,10 @@ public final class SimulatedStoreCluster implements AutoCloseable {
             REPLICA_COUNT,
             nodes,
             JsonNodeFactory.instance.objectNode());
-    CoordinatorConfig coordinator =
+    coordinator =
         new CoordinatorConfig(
             List.of(createNode("coordinator")), CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);
-    cluster = new ClusterConfig("test", dataDirectory, null, coordinator, Map.of(kind, store));
+
     for (NodeConfig node : nodes) {
       disks.put(node, diskFactory.get());
       RaftHost.bootstrapNode(getDisk(node), dataDirectory.resolve(node.id()));
@@ -86,10 +92,19 @@ public final class SimulatedStoreCluster implements AutoCloseable {
     return requireNonNull(runningNodes.get(node)).service().findUnreadyReason();
   }
 
+  /** Starts a node that holds no replica, and whose cluster file alone lists it. */
+  public NodeConfig addNode(String id) {
+    NodeConfig node = createNode(id);
+    disks.put(node, diskFactory.get());
+    startNode(node);
+    return node;
+  }
+
   public void startNode(NodeConfig node) {
     SimulatedProcess process = simulation.startProcess(node.address().host());
     NodeService service =
-        process.startNode(cluster, node, context -> nodeFactory.apply(context, getDisk(node)));
+        process.startNode(
+            createClusterFile(node), node, context -> nodeFactory.apply(context, getDisk(node)));
     runningNodes.put(node, new RunningNode(process, service));
   }
 
@@ -116,6 +131,18 @@ public final class SimulatedStoreCluster implements AutoCloseable {
   @Override
   public void close() {
     List.copyOf(runningNodes.keySet()).forEach(this::stopNode);
+  }
+
+  private ClusterConfig createClusterFile(NodeConfig node) {
+    StoreConfig listed =
+        new StoreConfig(
+            store.type(),
+            store.shardCount(),
+            store.replicaCount(),
+            store.nodes(),
+            store.options(),
+            store.nodes().contains(node) ? List.of() : List.of(node));
+    return new ClusterConfig("test", dataDirectory, null, coordinator, Map.of(kind, listed));
   }
 
   private static NodeConfig createNode(String id) {

@@ -3,6 +3,7 @@ package io.phasegate.simulator;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
+import io.phasegate.internal.config.KnownPlacement;
 import io.phasegate.internal.rpc.Listener;
 import io.phasegate.internal.rpc.ProbeResult;
 import io.phasegate.internal.rpc.RpcChannel;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The sockets of one simulated process. */
 final class SimulatedTransport implements Transport {
+  private final KnownPlacement placement = new KnownPlacement();
   private final SimulatedNetwork network;
   private final SimulatedProcess process;
   private final List<Listener> listeners = new ArrayList<>();
@@ -81,6 +83,11 @@ final class SimulatedTransport implements Transport {
     }
     SimulatedListener listener = network.findListener(address);
     return listener == null ? new ProbeResult.Refused() : listener.answerProbe();
+  }
+
+  @Override
+  public KnownPlacement getPlacement() {
+    return placement;
   }
 
   @Override

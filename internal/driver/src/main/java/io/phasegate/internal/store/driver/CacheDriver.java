@@ -22,7 +22,6 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RecoveryStateRequest;
@@ -106,14 +105,13 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
   }
 
   @Override
-  public CompletableFuture<FleetState> probeFence(Address address) {
+  public CompletableFuture<RecoveryState> probeNode(Address address) {
     return channelPool
         .getChannel(address)
         .call(
             StoreMethods.GET_RECOVERY_STATE,
             RecoveryStateRequest.getDefaultInstance(),
-            CONTROL_TIMEOUT)
-        .thenApply(RecoveryState::getFence);
+            CONTROL_TIMEOUT);
   }
 
   /** A node finds itself in the replica map by the text of its address. */
@@ -329,6 +327,11 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
   }
 
   @Override
+  public boolean supportsSequenceRanges() {
+    return true;
+  }
+
+  @Override
   public List<String> getNodeIds(int shard) {
     return List.of(config.nodes().get(shard).id());
   }
@@ -359,6 +362,11 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
   @Override
   public CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch) {
     return call(batch.getShard(), CacheMethods.RUN_BATCH, batch);
+  }
+
+  @Override
+  public CompletableFuture<? extends MessageLite> runEncodedBatch(int shard, byte[] batch) {
+    return call(shard, EncodedBatches.RUN_BATCH, EncodedBatches.REQUEST.wrapBytes(batch));
   }
 
   /**

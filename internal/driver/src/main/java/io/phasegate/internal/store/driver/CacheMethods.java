@@ -36,7 +36,7 @@ public final class CacheMethods {
           Empty.parser(),
           FleetState.parser(),
           Priority.CONTROL,
-          StoreMethods.ALL_ROLES);
+          Set.of(Role.CACHE, Role.APPLICATION, Role.OPERATOR, Role.COORDINATOR));
 
   /** Succeeds if the replica and a majority of its group have a fence of at least the epoch. */
   public static final RpcMethod<UInt64Value, Empty> CHECK_FENCE_RECOVERABLE =
@@ -56,7 +56,7 @@ public final class CacheMethods {
           Empty.parser(),
           UInt64Value.parser(),
           Priority.CONTROL,
-          Set.of(Role.NODE));
+          Set.of(Role.CACHE));
 
   /** Tells a peer the caller's start number. */
   public static final RpcMethod<UInt64Value, Empty> ANNOUNCE_START =
@@ -66,7 +66,7 @@ public final class CacheMethods {
           UInt64Value.parser(),
           Empty.parser(),
           Priority.CONTROL,
-          Set.of(Role.NODE));
+          Set.of(Role.CACHE));
 
   /** Lists the keys of cache-only entries for a started peer. */
   public static final RpcMethod<EntryCopyRequest, CopiedKeyPage> LIST_KEYS =
@@ -76,7 +76,7 @@ public final class CacheMethods {
           EntryCopyRequest.parser(),
           CopiedKeyPage.parser(),
           Priority.BACKGROUND,
-          Set.of(Role.NODE));
+          Set.of(Role.CACHE));
 
   /** Returns the state of keys to a started peer. */
   public static final RpcMethod<EntryCopyRequest, CopiedEntries> FETCH_ENTRIES =
@@ -86,7 +86,7 @@ public final class CacheMethods {
           EntryCopyRequest.parser(),
           CopiedEntries.parser(),
           Priority.BACKGROUND,
-          Set.of(Role.NODE));
+          Set.of(Role.CACHE));
 
   public static final RpcMethod<Empty, StringValue> GET_NODE_ID =
       new RpcMethod<>(
@@ -105,7 +105,7 @@ public final class CacheMethods {
           Empty.parser(),
           StringValue.parser(),
           Priority.CONTROL,
-          Set.of(Role.COORDINATOR, Role.NODE));
+          Set.of(Role.COORDINATOR, Role.CACHE));
 
   /** Returns the address of the node that the replica's cluster file has for the given peer ID. */
   public static final RpcMethod<StringValue, StringValue> GET_PEER_ADDRESS =
@@ -125,7 +125,7 @@ public final class CacheMethods {
           StringValue.parser(),
           BoolValue.parser(),
           Priority.CONTROL,
-          Set.of(Role.NODE));
+          Set.of(Role.CACHE));
 
   /** Returns whether the replica has copied the cache-only entries of its peers. */
   public static final RpcMethod<Empty, BoolValue> IS_COPY_COMPLETE =
@@ -145,7 +145,7 @@ public final class CacheMethods {
           RemovalBatch.parser(),
           UInt64Value.parser(),
           Priority.BACKGROUND,
-          Set.of(Role.NODE));
+          Set.of(Role.CACHE));
 
   private CacheMethods() {}
 }

@@ -15,7 +15,7 @@ public final class Deduplication {
           HistoryPositionRequest.parser(),
           DeduplicatedResponse.parser(),
           Priority.FOREGROUND,
-          StoreMethods.ALL_ROLES);
+          StoreMethods.CLIENT_ROLES);
 
   private Deduplication() {}
 

@@ -1,5 +1,6 @@
 package io.phasegate.internal.store.driver;
 
+import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.QueueStore;
@@ -22,6 +23,7 @@ import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
 import io.phasegate.protocol.SettleResponse;
+import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,7 +37,11 @@ public final class QueueDriver extends ReplicatedStoreDriver implements QueueSto
   private static final Duration AWAIT_TIMEOUT_MARGIN = Duration.ofSeconds(1);
 
   public QueueDriver(Environment environment, ChannelPool channelPool, StoreConfig config) {
-    super(environment, channelPool, config);
+    this(environment, channelPool, createStandaloneCluster(StoreKind.QUEUE, config));
+  }
+
+  public QueueDriver(Environment environment, ChannelPool channelPool, ClusterConfig cluster) {
+    super(environment, channelPool, cluster, StoreKind.QUEUE);
   }
 
   @Override

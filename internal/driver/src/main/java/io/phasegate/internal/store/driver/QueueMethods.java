@@ -41,7 +41,7 @@ public final class QueueMethods {
           EnqueueRequest.parser(),
           Empty.parser(),
           Priority.FOREGROUND,
-          StoreMethods.ALL_ROLES);
+          StoreMethods.CLIENT_ROLES);
 
   /** The same operation as {@link #ENQUEUE}, in the admission class of bulk loads. */
   public static final RpcMethod<EnqueueRequest, Empty> ENQUEUE_BULK =
@@ -105,7 +105,7 @@ public final class QueueMethods {
           DescribeQueuesRequest.parser(),
           DescribeQueuesResponse.parser(),
           Priority.FOREGROUND,
-          StoreMethods.ALL_ROLES);
+          StoreMethods.CLIENT_ROLES);
 
   public static final RpcMethod<ListSettledRangesRequest, ListSettledRangesResponse>
       LIST_SETTLED_RANGES =
@@ -115,7 +115,7 @@ public final class QueueMethods {
               ListSettledRangesRequest.parser(),
               ListSettledRangesResponse.parser(),
               Priority.FOREGROUND,
-              StoreMethods.ALL_ROLES);
+              StoreMethods.CLIENT_ROLES);
 
   public static final RpcMethod<QueuePartition, Empty> REMOVE_QUEUE =
       new RpcMethod<>(

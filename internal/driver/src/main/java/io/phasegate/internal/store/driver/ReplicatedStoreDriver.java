@@ -3,24 +3,28 @@ package io.phasegate.internal.store.driver;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.rpc.ChannelPool;
-import io.phasegate.internal.rpc.LeaderClient;
 import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.protocol.CheckFenceRequest;
 import io.phasegate.protocol.ConfirmStartRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FinishRestoreRequest;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.SetStagingRequest;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.SuspendShardRequest;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** The routing and retries of the table and queue drivers. */
@@ -28,23 +32,35 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
   /** Fewer records are converted in place in less time than the additional step of a seal takes. */
   private static final long DEFAULT_MIN_STAGED_RECORD_COUNT = 1000;
 
-  private final Environment environment;
-  private final ChannelPool channelPool;
   private final StoreConfig config;
   private final long minStagedRecordCount;
-  private final Map<Integer, ShardClient> shardClients = new ConcurrentHashMap<>();
+  private final ShardRouter router;
 
   /** Creates a driver that uses, but does not close, {@code channelPool}. */
   protected ReplicatedStoreDriver(
-      Environment environment, ChannelPool channelPool, StoreConfig config) {
-    this.environment = environment;
-    this.channelPool = channelPool;
-    this.config = config;
+      Environment environment, ChannelPool channelPool, ClusterConfig cluster, StoreKind kind) {
+    this.config = cluster.getStore(kind);
     this.minStagedRecordCount =
         parseMinStagedRecordCount(config.options().path("minStagedRecordCount"));
+    this.router = new ShardRouter(environment, channelPool, cluster, kind);
+  }
+
+  /** Returns a cluster with no coordinator, whose driver learns of moves only from the store. */
+  static ClusterConfig createStandaloneCluster(StoreKind kind, StoreConfig config) {
+    return new ClusterConfig(
+        "standalone",
+        Path.of(""),
+        null,
+        new CoordinatorConfig(List.of(), CoordinatorConfig.DEFAULT_SESSION_TIMEOUT),
+        Map.of(kind, config));
   }
 
   /** Calls an idempotent method on the leader of {@code shard}. */
+  @Override
+  public CompletableFuture<Empty> checkFence(CheckFenceRequest request) {
+    return call(request.getShard(), StoreMethods.CHECK_FENCE, request);
+  }
+
   @Override
   protected final <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       int shard, RpcMethod<Q, R> method, Q request) {
@@ -70,14 +86,7 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
     if (shard < 0 || shard >= config.shardCount()) {
       return refuseShard(shard);
     }
-    return call.apply(shardClients.computeIfAbsent(shard, this::createShardClient));
-  }
-
-  private ShardClient createShardClient(int shard) {
-    return new ShardClient(
-        environment,
-        new LeaderClient(environment, channelPool, shard, config.getReplicas(shard)),
-        shard);
+    return call.apply(router.getClient(shard));
   }
 
   @Override
@@ -86,6 +95,11 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
         shard,
         StoreMethods.SUSPEND_SHARD,
         SuspendShardRequest.newBuilder().setShard(shard).build());
+  }
+
+  @Override
+  public CompletableFuture<Empty> finishRestore(FinishRestoreRequest request) {
+    return call(request.getShard(), StoreMethods.FINISH_RESTORE, request);
   }
 
   @Override
@@ -127,6 +141,11 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
 
   @Override
   public List<String> getNodeIds(int shard) {
-    return config.getReplicas(shard).stream().map(NodeConfig::id).toList();
+    return router.getReplicas(shard).stream().map(NodeConfig::id).toList();
+  }
+
+  @Override
+  public void close() {
+    router.close();
   }
 }

@@ -11,6 +11,8 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 
 /** Resolves <code>${env:NAME}</code> and <code>${file:PATH}</code> in the options of a store. */
@@ -19,6 +21,15 @@ public final class SecretReferences {
 
   public static StoreConfig resolveOptions(StoreConfig config) {
     return SecretSyntax.mapOptions(config, SecretReferences::resolveText);
+  }
+
+  /**
+   * Resolves the options now, and again in each call of the result. That returns the latest
+   * readable ones while a file is being replaced.
+   */
+  public static Supplier<StoreConfig> trackOptions(StoreConfig config) {
+    AtomicReference<StoreConfig> latest = new AtomicReference<>(resolveOptions(config));
+    return () -> latest.updateAndGet(earlier -> findResolvedOptions(config).orElse(earlier));
   }
 
   /** Returns empty if a secret is unreadable, as it may be in a process that opens no store. */

@@ -41,6 +41,10 @@ final class ShardClient {
     this.driverId = environment.nextRandomLong();
   }
 
+  LeaderClient getLeader() {
+    return leader;
+  }
+
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request) {
     if (method.priority() != Priority.BACKGROUND) {

@@ -3,6 +3,7 @@ package io.phasegate.internal.store.driver;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.CheckFenceRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.ConfirmStartRequest;
@@ -10,6 +11,7 @@ import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FinishRestoreRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
@@ -33,7 +35,10 @@ public final class StoreMethods {
   /** The roles that may read and write records. */
   public static final Set<Role> DATA_ROLES = Set.of(Role.APPLICATION, Role.OPERATOR);
 
-  public static final Set<Role> ALL_ROLES = Set.of(Role.values());
+  /** No store calls another, so these include no role of a store node. */
+  public static final Set<Role> CLIENT_ROLES =
+      Set.of(Role.APPLICATION, Role.OPERATOR, Role.COORDINATOR);
+
   private static final Set<Role> REPAIR_ROLES = Set.of(Role.COORDINATOR, Role.OPERATOR);
 
   public static final RpcMethod<RaiseFenceRequest, Empty> RAISE_FENCE =
@@ -51,7 +56,7 @@ public final class StoreMethods {
           CountVersionsRequest.parser(),
           VersionCounts.parser(),
           Priority.CONTROL,
-          ALL_ROLES);
+          CLIENT_ROLES);
   public static final RpcMethod<ConfirmProposalRequest, ConfirmProposalResponse> CONFIRM_PROPOSAL =
       new RpcMethod<>(
           402,
@@ -75,7 +80,7 @@ public final class StoreMethods {
           SplitRangeRequest.parser(),
           SplitRangeResponse.parser(),
           Priority.CONTROL,
-          ALL_ROLES);
+          CLIENT_ROLES);
   public static final RpcMethod<ScanRequest, ScanResponse> SCAN_RECORDS =
       new RpcMethod<>(
               405,
@@ -118,7 +123,7 @@ public final class StoreMethods {
           RecoveryStateRequest.parser(),
           RecoveryState.parser(),
           Priority.CONTROL,
-          ALL_ROLES);
+          CLIENT_ROLES);
 
   public static final RpcMethod<ResumeShardRequest, Empty> RESUME_SHARD =
       new RpcMethod<>(
@@ -155,6 +160,24 @@ public final class StoreMethods {
           Empty.parser(),
           Priority.CONTROL,
           Set.of(Role.COORDINATOR));
+
+  public static final RpcMethod<FinishRestoreRequest, Empty> FINISH_RESTORE =
+      new RpcMethod<>(
+          410,
+          "store.finishRestore",
+          FinishRestoreRequest.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
+
+  public static final RpcMethod<CheckFenceRequest, Empty> CHECK_FENCE =
+      new RpcMethod<>(
+          415,
+          "store.checkFence",
+          CheckFenceRequest.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          CLIENT_ROLES);
 
   private StoreMethods() {}
 }

@@ -1,5 +1,6 @@
 package io.phasegate.internal.store.driver;
 
+import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.TableStore;
@@ -22,12 +23,23 @@ import io.phasegate.protocol.ListRowsRequest;
 import io.phasegate.protocol.ListRowsResponse;
 import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.LoadRowsResponse;
+import io.phasegate.protocol.StoreKind;
 import java.util.concurrent.CompletableFuture;
 
 /** The client side of the built-in table. */
 public final class TableDriver extends ReplicatedStoreDriver implements TableStore {
+  private final CompletionBatcher completions;
+
   public TableDriver(Environment environment, ChannelPool channelPool, StoreConfig config) {
-    super(environment, channelPool, config);
+    this(environment, channelPool, createStandaloneCluster(StoreKind.TABLE, config));
+  }
+
+  public TableDriver(Environment environment, ChannelPool channelPool, ClusterConfig cluster) {
+    super(environment, channelPool, cluster, StoreKind.TABLE);
+    completions =
+        new CompletionBatcher(
+            environment,
+            request -> call(request.getShard(), TableMethods.COMPLETE_PENDING_WORK, request));
   }
 
   @Override
@@ -75,7 +87,7 @@ public final class TableDriver extends ReplicatedStoreDriver implements TableSto
 
   @Override
   public CompletableFuture<Empty> completePendingWork(CompletePendingWorkRequest request) {
-    return call(request.getShard(), TableMethods.COMPLETE_PENDING_WORK, request);
+    return completions.submitRequest(request);
   }
 
   @Override

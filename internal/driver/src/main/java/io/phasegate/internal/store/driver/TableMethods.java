@@ -48,7 +48,7 @@ public final class TableMethods {
           FenceDeliveriesRequest.parser(),
           FenceDeliveriesResponse.parser(),
           Priority.FOREGROUND,
-          StoreMethods.DATA_ROLES);
+          Set.of(Role.APPLICATION, Role.OPERATOR, Role.COORDINATOR));
   public static final RpcMethod<AdvanceWatermarksRequest, AdvanceWatermarksResponse>
       ADVANCE_WATERMARKS =
           new RpcMethod<>(
@@ -57,7 +57,7 @@ public final class TableMethods {
               AdvanceWatermarksRequest.parser(),
               AdvanceWatermarksResponse.parser(),
               Priority.FOREGROUND,
-              StoreMethods.ALL_ROLES);
+              StoreMethods.CLIENT_ROLES);
   public static final RpcMethod<ListPendingWorkRequest, ListPendingWorkResponse> LIST_PENDING_WORK =
       new RpcMethod<>(
           454,
@@ -65,7 +65,7 @@ public final class TableMethods {
           ListPendingWorkRequest.parser(),
           ListPendingWorkResponse.parser(),
           Priority.FOREGROUND,
-          StoreMethods.ALL_ROLES);
+          StoreMethods.CLIENT_ROLES);
   public static final RpcMethod<ListOutboxRequest, ListOutboxResponse> LIST_OUTBOX =
       new RpcMethod<>(
           455,
@@ -81,7 +81,7 @@ public final class TableMethods {
           CompletePendingWorkRequest.parser(),
           Empty.parser(),
           Priority.FOREGROUND,
-          StoreMethods.ALL_ROLES);
+          StoreMethods.CLIENT_ROLES);
   public static final RpcMethod<LoadRowsRequest, LoadRowsResponse> LOAD_ROWS =
       new RpcMethod<>(
           457,

@@ -3,7 +3,7 @@ package io.phasegate.internal.membership.backfill;
 import io.phasegate.internal.protocol.Directive;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.LatencyReport;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -18,40 +18,82 @@ public final class LatencyRecorder {
   private static final long MAX_LATENCY_MICROS = TimeUnit.MINUTES.toMicros(1);
   private static final int SIGNIFICANT_DIGITS = 2;
 
-  // Filled on first use, because a histogram would dominate the memory of an idle session.
-  private final Map<String, Map<LatencyReport.Slot, IntCountsHistogram>> histograms =
-      new LinkedHashMap<>();
-  private @Nullable ControlSchedule schedule;
+  private static final int MAX_PENDING_COUNT = 128;
 
-  /** Adopts the clock of a response that arrived at {@code nowNanos}. */
+  private record Series(String operation, LatencyReport.Slot slot) {}
+
+  // Filled on first use, because a histogram would dominate the memory of an idle session.
+  private final Map<Series, IntCountsHistogram> histograms = new LinkedHashMap<>();
+
+  private String[] operations = {};
+
+  /**
+   * Pairs of an operation's index, complemented in a stop, and microseconds. The histograms of many
+   * sessions exceed the processor's cache, so they take these in batches.
+   */
+  private int[] pendingSamples = {};
+
+  private int pendingLength;
+  private @Nullable ShortStop stop;
+
+  /** Adopts the stop in a response that arrived at {@code nowNanos}. */
   public synchronized void updateSchedule(Directive response, long nowNanos) {
-    schedule =
-        response.hasControlClockNanos()
-            ? new ControlSchedule(response.getControlClockNanos() - nowNanos)
+    stop =
+        response.hasStopDelayNanos()
+            ? new ShortStop(nowNanos + response.getStopDelayNanos())
             : null;
   }
 
   public synchronized void recordLatency(String operation, long startNanos, long endNanos) {
-    histograms
-        .computeIfAbsent(operation, unused -> new EnumMap<>(LatencyReport.Slot.class))
-        .computeIfAbsent(
-            schedule == null ? LatencyReport.Slot.UNPAIRED : schedule.getSlot(startNanos),
-            unused -> new IntCountsHistogram(SIGNIFICANT_DIGITS))
-        .recordValue(Math.min((endNanos - startNanos) / 1000, MAX_LATENCY_MICROS));
+    if (pendingLength == pendingSamples.length) {
+      addPendingSamples();
+      if (pendingSamples.length == 0) {
+        pendingSamples = new int[2 * MAX_PENDING_COUNT];
+      }
+    }
+    int index = registerOperation(operation);
+    boolean isStopped = stop != null && stop.getSlot(startNanos) == LatencyReport.Slot.STOPPED;
+    pendingSamples[pendingLength++] = isStopped ? ~index : index;
+    pendingSamples[pendingLength++] =
+        (int) Math.max(0, Math.min((endNanos - startNanos) / 1000, MAX_LATENCY_MICROS));
   }
 
   /** Moves what was recorded since the previous call to {@code heartbeat}. */
   public synchronized void drainTo(Heartbeat.Builder heartbeat) {
+    addPendingSamples();
     histograms.forEach(
-        (operation, slots) ->
-            slots.forEach(
-                (slot, histogram) -> {
-                  if (histogram.getTotalCount() > 0) {
-                    heartbeat.addLatencies(
-                        createReport(histogram).setOperation(operation).setSlot(slot));
-                    histogram.reset();
-                  }
-                }));
+        (series, histogram) -> {
+          if (histogram.getTotalCount() > 0) {
+            heartbeat.addLatencies(
+                createReport(histogram).setOperation(series.operation()).setSlot(series.slot()));
+            histogram.reset();
+          }
+        });
+  }
+
+  private int registerOperation(String operation) {
+    for (int index = 0; index < operations.length; index++) {
+      if (operations[index].equals(operation)) {
+        return index;
+      }
+    }
+    operations = Arrays.copyOf(operations, operations.length + 1);
+    operations[operations.length - 1] = operation;
+    return operations.length - 1;
+  }
+
+  private void addPendingSamples() {
+    for (int offset = 0; offset < pendingLength; offset += 2) {
+      int index = pendingSamples[offset];
+      Series series =
+          index < 0
+              ? new Series(operations[~index], LatencyReport.Slot.STOPPED)
+              : new Series(operations[index], LatencyReport.Slot.RUNNING);
+      histograms
+          .computeIfAbsent(series, unused -> new IntCountsHistogram(SIGNIFICANT_DIGITS))
+          .recordValue(pendingSamples[offset + 1]);
+    }
+    pendingLength = 0;
   }
 
   private static LatencyReport.Builder createReport(IntCountsHistogram histogram) {

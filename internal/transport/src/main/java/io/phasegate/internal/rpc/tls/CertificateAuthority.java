@@ -13,6 +13,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.UUID;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -49,6 +51,11 @@ public final class CertificateAuthority {
    * authority's own key is discarded, so nobody can issue a further certificate.
    */
   public static void createCertificates(Path tlsDirectory) throws IOException {
+    createCertificates(tlsDirectory, Instant.now().minus(BACKDATING));
+  }
+
+  /** Like {@link #createCertificates(Path)}, with a validity that begins at {@code notBefore}. */
+  public static void createCertificates(Path tlsDirectory, Instant notBefore) throws IOException {
     Path authorityFile = tlsDirectory.resolve(TlsCredentials.AUTHORITY_NAME + ".crt");
     if (Files.exists(authorityFile)) {
       return;
@@ -58,13 +65,16 @@ public final class CertificateAuthority {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(256);
       KeyPair authorityKeys = generator.generateKeyPair();
+      // OpenSSL, and so curl, tries only the first authority of a name in ca.crt.
+      X500Principal issuer =
+          TlsCredentials.getSubject(TlsCredentials.AUTHORITY_NAME + "-" + UUID.randomUUID());
       ContentSigner signer =
           new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
       for (Role role : Role.values()) {
         String name = TlsCredentials.getName(role);
         KeyPair keys = generator.generateKeyPair();
         KeyPurposeId[] purposes =
-            role == Role.NODE || role == Role.COORDINATOR
+            role.isServer()
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
         writePem(
@@ -74,7 +84,7 @@ public final class CertificateAuthority {
         writePem(
             tlsDirectory.resolve(name + ".crt"),
             "rw-r--r--",
-            createBuilder(name, keys)
+            createBuilder(issuer, TlsCredentials.getSubject(name), keys, notBefore)
                 .addExtension(Extension.extendedKeyUsage, true, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, SERVER_NAMES)
                 .build(signer));
@@ -83,7 +93,7 @@ public final class CertificateAuthority {
       writePem(
           authorityFile,
           "rw-r--r--",
-          createBuilder(TlsCredentials.AUTHORITY_NAME, authorityKeys)
+          createBuilder(issuer, issuer, authorityKeys, notBefore)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .build(signer));
     } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -92,14 +102,14 @@ public final class CertificateAuthority {
     }
   }
 
-  private static X509v3CertificateBuilder createBuilder(String name, KeyPair keys) {
-    Instant now = Instant.now();
+  private static X509v3CertificateBuilder createBuilder(
+      X500Principal issuer, X500Principal subject, KeyPair keys, Instant notBefore) {
     return new JcaX509v3CertificateBuilder(
-        TlsCredentials.getSubject(TlsCredentials.AUTHORITY_NAME),
+        issuer,
         new BigInteger(127, new SecureRandom()),
-        Date.from(now.minus(BACKDATING)),
-        Date.from(now.plus(VALIDITY)),
-        TlsCredentials.getSubject(name),
+        Date.from(notBefore),
+        Date.from(Instant.now().plus(VALIDITY)),
+        subject,
         keys.getPublic());
   }
 

@@ -1,19 +1,15 @@
 package io.phasegate.internal.rpc.tls;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
-import java.io.File;
-import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.Locale;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
@@ -24,66 +20,41 @@ import javax.security.auth.x500.X500Principal;
  */
 public final class TlsCredentials {
   static final String AUTHORITY_NAME = "ca";
-  private static final String PROTOCOL = "TLSv1.3";
 
-  private final SslContext clientContext;
-  private final SslContext serverContext;
+  private final ReloadingContexts clientContexts;
+  private final ReloadingContexts serverContexts;
 
-  private TlsCredentials(File authority, File certificate, File key) throws SSLException {
-    clientContext =
-        SslContextBuilder.forClient()
-            .keyManager(certificate, key)
-            .trustManager(authority)
-            .protocols(PROTOCOL)
-            .endpointIdentificationAlgorithm(null)
-            .build();
-    serverContext =
-        SslContextBuilder.forServer(certificate, key)
-            .trustManager(authority)
-            .protocols(PROTOCOL)
-            .clientAuth(ClientAuth.REQUIRE)
-            .build();
-  }
-
-  private TlsCredentials(SslContext clientContext, SslContext serverContext) {
-    this.clientContext = clientContext;
-    this.serverContext = serverContext;
+  private TlsCredentials(ReloadingContexts clientContexts, ReloadingContexts serverContexts) {
+    this.clientContexts = clientContexts;
+    this.serverContexts = serverContexts;
   }
 
   /** Returns credentials that accept connections as these do, and connect as {@code client}. */
   public TlsCredentials withClientCertificate(TlsCredentials client) {
-    return new TlsCredentials(client.clientContext, serverContext);
+    return new TlsCredentials(client.clientContexts, serverContexts);
   }
 
-  /** Reads {@code ca.crt}, {@code ROLE.crt} and {@code ROLE.key} from {@code tlsDirectory}. */
+  /**
+   * Reads {@code ca.crt}, {@code ROLE.crt} and {@code ROLE.key} from {@code tlsDirectory}. Each new
+   * connection uses their latest valid contents.
+   */
   public static TlsCredentials load(Path tlsDirectory, Role role) {
     try {
-      return new TlsCredentials(
-          requireFile(tlsDirectory, AUTHORITY_NAME + ".crt"),
-          requireFile(tlsDirectory, getName(role) + ".crt"),
-          requireFile(tlsDirectory, getName(role) + ".key"));
-    } catch (SSLException | IllegalArgumentException e) {
+      ReloadingContexts contexts = new ReloadingContexts(tlsDirectory, role);
+      return new TlsCredentials(contexts, contexts);
+    } catch (IOException | CertificateException | IllegalArgumentException e) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
           "tlsDirectory=" + tlsDirectory + " is invalid: " + e.getMessage());
     }
   }
 
-  private static File requireFile(Path tlsDirectory, String fileName) {
-    Path file = tlsDirectory.resolve(fileName);
-    if (!Files.isReadable(file)) {
-      throw new IllegalArgumentException(
-          "cannot read " + fileName + "; `phasegate cluster init` creates it");
-    }
-    return file.toFile();
-  }
-
   public SslHandler createClientHandler(ByteBufAllocator allocator) {
-    return clientContext.newHandler(allocator);
+    return clientContexts.getContexts().client().newHandler(allocator);
   }
 
   public SslHandler createServerHandler(ByteBufAllocator allocator) {
-    return serverContext.newHandler(allocator);
+    return serverContexts.getContexts().server().newHandler(allocator);
   }
 
   /** Creates a server engine for use outside the transport, such as by the HTTP server. */

@@ -5,9 +5,9 @@ import io.phasegate.core.store.FenceRules;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.store.cache.StoredEntry.Field;
 import io.phasegate.internal.store.cache.StoredEntry.Flag;
+import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
-import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Envelope;
@@ -20,6 +20,8 @@ import io.phasegate.protocol.VersionCounts;
 
 /** Counts, converts and repairs entries, with the contracts of {@code FencedStore}. Thread-safe. */
 final class BackfillOperations {
+  private static final int RECORDS_PER_YIELD_POINT = 16;
+
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
@@ -46,21 +48,25 @@ final class BackfillOperations {
         .build();
   }
 
-  ConvertResponse convertRecords(ConvertRequest request) {
+  /** Runs {@code yieldPoint} often, with no lock held. */
+  ConvertResponse convertRecords(ConvertRequest request, Runnable yieldPoint) {
     FenceRules.checkEpoch(fence.getFence(), request.getHeader());
     long nowNanos = memory.getElapsedNanos();
     int convertedCount = 0;
-    for (ConvertedRecord converted : request.getRecordsList()) {
-      EntryKey key = EntryKey.of(request.getFormat(), converted.getLocator());
+    ConversionReader record = new ConversionReader(request);
+    for (int index = 0; record.advance(); index++) {
+      if (index % RECORDS_PER_YIELD_POINT == 0) {
+        yieldPoint.run();
+      }
+      Envelope envelope = Messages.parseMessage(Envelope.parser(), record.envelopeBytes);
+      EntryKey key = EntryKey.of(request.getFormat(), record.key);
       Segment segment = memory.getSegment(key);
       synchronized (segment) {
-        checkWrite(request.getHeader(), key, converted.getEnvelope());
-        if (segment.convertEntry(
-            key,
-            segment.findEntry(key, nowNanos),
-            converted.getExpectedRevision(),
-            converted.getExpectedVersion(),
-            converted.getEnvelope())) {
+        checkWrite(request.getHeader(), key, envelope);
+        StoredEntry entry = segment.findEntry(key, nowNanos);
+        if (entry != null
+            && entry.hasRevisionAndVersion(record.expectedRevision, record.expectedVersion)) {
+          segment.replaceEnvelope(key, entry, envelope, record.envelopeBytes);
           convertedCount++;
         }
       }

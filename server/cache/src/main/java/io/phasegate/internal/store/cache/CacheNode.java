@@ -11,6 +11,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.internal.membership.NodeMember;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
@@ -18,6 +19,7 @@ import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.internal.store.driver.CacheMethods;
+import io.phasegate.internal.store.driver.EncodedBatches;
 import io.phasegate.internal.store.driver.StoreMethods;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.Empty;
@@ -28,10 +30,12 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Serves one cache replica. */
 public final class CacheNode implements NodeService {
+  private static final int BULK_THREAD_COUNT = 2;
   private static final String SIZE_OPTION = "maxMebibytes";
 
   private final NodeContext context;
@@ -42,12 +46,16 @@ public final class CacheNode implements NodeService {
   private final EntryCopier copier;
   private final NodeMember member;
   private final EventLoop controlLoop;
+  private final WorkerPool bulkThreads;
   private final ChannelPool peerChannels;
 
   private CacheNode(NodeContext context, ReplicaMemory memory, List<NodeConfig> peers) {
     this.context = context;
-    this.fence = new ReplicaFence(memory, context.node(), this::restartCopying);
+    this.fence =
+        new ReplicaFence(
+            memory, context.node(), context::checkClusterVersion, this::restartCopying);
     this.controlLoop = context.environment().createEventLoop("cache-control");
+    this.bulkThreads = context.environment().createBackgroundPool("cache-bulk", BULK_THREAD_COUNT);
     this.peerChannels = new ChannelPool(context.transport());
     this.admission = new ReplicaAdmission(context, controlLoop, peerChannels, fence, peers);
     this.copier =
@@ -108,13 +116,14 @@ public final class CacheNode implements NodeService {
     context
         .handlers()
         .register(
-            CacheMethods.RUN_BATCH,
+            EncodedBatches.RUN_BATCH,
             (peer, batch) -> {
               BatchHandler.checkPermission(peer::hasRole, batch);
               if (node.fence.isRecovered()) {
                 node.admission.checkAdmitted();
               }
-              return CompletableFuture.completedFuture(batchHandler.runBatch(batch));
+              return CompletableFuture.completedFuture(
+                  EncodedBatches.RESPONSE.wrapBytes(batchHandler.runBatch(batch.toByteArray())));
             });
     node.registerStoreMethods(
         new BackfillOperations(memory, node.fence, node.startNumbers), scanner);
@@ -142,6 +151,11 @@ public final class CacheNode implements NodeService {
     node.recovery.recoverFromPeers();
     node.member.reportLatency(CacheMethods.RUN_BATCH);
     return node;
+  }
+
+  /** Returns whether this replacement's fence has its address in the replica map. */
+  boolean isPublished() {
+    return fence.isRecovered() && admission.isNamedInMap();
   }
 
   private void restartCopying() {
@@ -194,7 +208,14 @@ public final class CacheNode implements NodeService {
     registerMethod(CacheMethods.FETCH_ENTRIES, copySource::fetchEntries);
     registerMethod(
         StoreMethods.GET_RECOVERY_STATE,
-        request -> RecoveryState.newBuilder().setFence(fence.getHighestReceivedFence()).build());
+        request ->
+            RecoveryState.newBuilder()
+                .setFence(fence.getHighestReceivedFence())
+                .addAllCoordinatorAddresses(
+                    context.cluster().coordinator().nodes().stream()
+                        .map(node -> node.address().toString())
+                        .toList())
+                .build());
     registerMethod(CacheMethods.GET_FENCE, request -> fence.getFence());
     registerMethod(
         CacheMethods.GET_START_NUMBER,
@@ -247,8 +268,20 @@ public final class CacheNode implements NodeService {
     registerMethod(StoreMethods.SPLIT_RANGE, scanner::splitRange);
     registerMethod(StoreMethods.INSPECT_RECORD, operations::inspectRecord);
     registerMethod(StoreMethods.REPAIR_RECORD, operations::repairRecord);
-    registerMethod(StoreMethods.SCAN_RECORDS, scanner::scanRecords);
-    registerMethod(StoreMethods.CONVERT_RECORDS, operations::convertRecords);
+    registerBulkMethod(StoreMethods.SCAN_RECORDS, scanner::scanRecords);
+    registerBulkMethod(StoreMethods.CONVERT_RECORDS, operations::convertRecords);
+  }
+
+  /** {@code operation} receives an action that lets a waiting thread have the processor. */
+  private <Q extends MessageLite, R extends MessageLite> void registerBulkMethod(
+      RpcMethod<Q, R> method, BiFunction<Q, Runnable, R> operation) {
+    context
+        .handlers()
+        .register(
+            method,
+            (peer, request) ->
+                CompletableFuture.supplyAsync(
+                    () -> operation.apply(request, bulkThreads::yieldProcessor), bulkThreads));
   }
 
   private <Q extends MessageLite, R extends MessageLite> void registerMethod(
@@ -269,6 +302,7 @@ public final class CacheNode implements NodeService {
   @Override
   public void close() {
     controlLoop.close();
+    bulkThreads.close();
     member.close();
     peerChannels.close();
   }

@@ -4,6 +4,7 @@ import io.phasegate.internal.rpc.DirectBuffers;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.locks.StampedLock;
 
 /**
  * Allocates and reuses the chunks that hold entries. They lie outside the heap: a conversion
@@ -17,6 +18,7 @@ final class ChunkPool {
 
   final int chunkBytes;
   private final Queue<ByteBuffer> freeChunks = new ArrayBlockingQueue<>(MAX_FREE_CHUNK_COUNT);
+  private final StampedLock freeLock = new StampedLock();
 
   ChunkPool(long segmentBytes) {
     chunkBytes = (int) Math.min(segmentBytes / MIN_CHUNKS_PER_SEGMENT, MAX_CHUNK_BYTES);
@@ -34,7 +36,27 @@ final class ChunkPool {
 
   void releaseChunk(ByteBuffer chunk) {
     if (chunk.capacity() != chunkBytes || !freeChunks.offer(chunk)) {
-      DirectBuffers.freeBuffer(chunk);
+      long stamp = freeLock.writeLock();
+      try {
+        DirectBuffers.freeBuffer(chunk);
+      } finally {
+        freeLock.unlockWrite(stamp);
+      }
+    }
+  }
+
+  /**
+   * Runs {@code reader}, unless a chunk is being freed. A chunk that was not released before stays
+   * allocated until it returns, so it may read without a segment's lock. It must take no lock.
+   */
+  void runWithoutFreeing(Runnable reader) {
+    long stamp = freeLock.tryReadLock();
+    if (stamp != 0) {
+      try {
+        reader.run();
+      } finally {
+        freeLock.unlockRead(stamp);
+      }
     }
   }
 }

@@ -97,7 +97,8 @@ final class ContractedEntrySweeper {
                     .setTargetVersion(state.getFormatsOrThrow(format).getWriteVersion())
                     .setRange(LocatorRange.newBuilder().setStart(start))
                     .build(),
-                keys)
+                keys,
+                () -> {})
             .getNextStart();
     return keys.isEmpty()
         ? CompletableFuture.completedFuture(next)

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +37,9 @@ final class EntryLog {
 
     private int liveBytes;
 
+    /** Whether the buffer has returned to the pool, which may free it. */
+    private boolean released;
+
     private Chunk(long address, ByteBuffer buffer) {
       this.address = address;
       this.buffer = buffer;
@@ -62,7 +64,10 @@ final class EntryLog {
 
   private final ChunkPool pool;
 
-  private final Long2ObjectHashMap<Chunk> chunks = new Long2ObjectHashMap<>();
+  /** A ring buffer by chunk number, whose length is a power of two. */
+  private @Nullable Chunk[] chunks = new Chunk[1];
+
+  private int chunkCount;
 
   /** Key hash to chunk number and offset. */
   private final Long2LongHashMap addresses;
@@ -90,7 +95,7 @@ final class EntryLog {
   }
 
   int getChunkCount() {
-    return chunks.size();
+    return chunkCount;
   }
 
   int getEntryCount() {
@@ -103,22 +108,43 @@ final class EntryLog {
    */
   boolean isFragmented() {
     return allocatedBytes > liveBytes * 3 / 2 + 2L * pool.chunkBytes
-        || (chunks.size() > 2 && getChunk(getFirstChunkNumber()).liveBytes < pool.chunkBytes / 4);
+        || (chunkCount > 2 && getChunk(getFirstChunkNumber()).liveBytes < pool.chunkBytes / 4);
   }
 
   @Nullable StoredEntry findEntry(long keyHash) {
     long address = addresses.get(keyHash);
     return address == NO_ADDRESS
         ? null
-        : new StoredEntry(getChunk(address >>> OFFSET_BITS), (int) (address % (1 << OFFSET_BITS)));
+        : new StoredEntry(getChunk(address >>> OFFSET_BITS), getOffset(address));
+  }
+
+  /**
+   * Returns the address for {@link #prefetchBuffer}. Any thread may call it, and gets an arbitrary
+   * address during a change.
+   */
+  long prefetchAddress(long keyHash) {
+    return addresses.get(keyHash);
+  }
+
+  /**
+   * Returns the buffer that may hold {@code address}. Any thread may call it, and read the result,
+   * within {@link ChunkPool#runWithoutFreeing}.
+   */
+  @Nullable ByteBuffer prefetchBuffer(long address) {
+    @Nullable Chunk[] ring = chunks;
+    Chunk chunk = ring[getRingIndex(ring, address >>> OFFSET_BITS)];
+    return address == NO_ADDRESS || chunk == null || chunk.released ? null : chunk.buffer;
+  }
+
+  static int getOffset(long address) {
+    return (int) address & (ChunkPool.MAX_CHUNK_BYTES - 1);
   }
 
   /** Adds a live entry whose other fields are zero. */
   StoredEntry appendEntry(long keyHash, int capacity) {
-    if (chunks.isEmpty() || getChunk(lastChunkNumber).buffer.remaining() < capacity) {
+    if (chunkCount == 0 || getChunk(lastChunkNumber).buffer.remaining() < capacity) {
       ByteBuffer buffer = pool.allocateChunk(capacity);
-      lastChunkNumber++;
-      chunks.put(lastChunkNumber, new Chunk(lastChunkNumber << OFFSET_BITS, buffer));
+      addChunk(buffer);
       allocatedBytes += buffer.capacity();
     }
     Chunk chunk = getChunk(lastChunkNumber);
@@ -150,7 +176,8 @@ final class EntryLog {
    * its remaining entries has expired, which bounds the cost for each entry.
    */
   void removeExpiredEntries(long nowNanos, Consumer<StoredEntry> remover) {
-    for (Chunk chunk : chunks.values()) {
+    for (long number = getFirstChunkNumber(); number <= lastChunkNumber; number++) {
+      Chunk chunk = getChunk(number);
       if (chunk.expiryCheckNanos > nowNanos) {
         continue;
       }
@@ -158,10 +185,12 @@ final class EntryLog {
       for (StoredEntry entry = chunk.findLiveEntry(0);
           entry != null;
           entry = entry.findNextLiveEntry()) {
-        long expiryNanos = entry.getField(Field.EXPIRY_NANOS);
-        if (expiryNanos <= nowNanos) {
+        if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos) {
           remover.accept(entry);
-        } else {
+        }
+        // The remover may have extended it.
+        long expiryNanos = entry.getField(Field.EXPIRY_NANOS);
+        if (expiryNanos > nowNanos) {
           expiries.add(expiryNanos);
         }
       }
@@ -172,13 +201,16 @@ final class EntryLog {
 
   /** Frees the oldest chunk. {@code handler} must move or remove each of its live entries. */
   void freeOldestChunk(Consumer<StoredEntry> handler) {
-    Chunk chunk = Objects.requireNonNull(chunks.remove(getFirstChunkNumber()));
+    Chunk chunk = getChunk(getFirstChunkNumber());
+    chunks[getRingIndex(chunks, getFirstChunkNumber())] = null;
+    chunkCount--;
     allocatedBytes -= chunk.buffer.capacity();
     for (StoredEntry entry = chunk.liveBytes == 0 ? null : chunk.findLiveEntry(0);
         entry != null;
         entry = entry.findNextLiveEntry()) {
       handler.accept(entry);
     }
+    chunk.released = true;
     pool.releaseChunk(chunk.buffer);
   }
 
@@ -189,18 +221,21 @@ final class EntryLog {
 
   /**
    * Returns a copy of the first chunk from that of {@code address} with one of {@code versionBits}.
+   * It overwrites {@code scratch} if the chunk fits.
    */
-  @Nullable Chunk copyChunk(long address, long versionBits) {
+  @Nullable Chunk copyChunk(long address, long versionBits, byte[] scratch) {
     long chunkNumber = Math.max(address >>> OFFSET_BITS, getFirstChunkNumber());
-    Chunk chunk = chunks.get(chunkNumber);
-    while (chunk != null && (chunk.versionBits & versionBits) == 0) {
-      chunk = chunks.get(++chunkNumber);
+    while (chunkNumber <= lastChunkNumber
+        && (getChunk(chunkNumber).versionBits & versionBits) == 0) {
+      chunkNumber++;
     }
-    return chunk == null
-        ? null
-        : new Chunk(
-            chunk.address,
-            ByteBuffer.allocate(chunk.buffer.position()).put(chunk.buffer.duplicate().flip()));
+    if (chunkNumber > lastChunkNumber) {
+      return null;
+    }
+    Chunk chunk = getChunk(chunkNumber);
+    int byteCount = chunk.buffer.position();
+    byte[] bytes = byteCount <= scratch.length ? scratch : new byte[byteCount];
+    return new Chunk(chunk.address, ByteBuffer.wrap(bytes).put(chunk.buffer.duplicate().flip()));
   }
 
   private void releaseEntry(StoredEntry entry) {
@@ -214,10 +249,28 @@ final class EntryLog {
   }
 
   private long getFirstChunkNumber() {
-    return lastChunkNumber - chunks.size() + 1;
+    return lastChunkNumber - chunkCount + 1;
   }
 
   private Chunk getChunk(long chunkNumber) {
-    return Objects.requireNonNull(chunks.get(chunkNumber));
+    return Objects.requireNonNull(chunks[getRingIndex(chunks, chunkNumber)]);
+  }
+
+  private void addChunk(ByteBuffer buffer) {
+    if (chunkCount == chunks.length) {
+      @Nullable Chunk[] larger = new Chunk[2 * chunkCount];
+      for (long number = getFirstChunkNumber(); number <= lastChunkNumber; number++) {
+        larger[getRingIndex(larger, number)] = getChunk(number);
+      }
+      chunks = larger;
+    }
+    lastChunkNumber++;
+    chunkCount++;
+    chunks[getRingIndex(chunks, lastChunkNumber)] =
+        new Chunk(lastChunkNumber << OFFSET_BITS, buffer);
+  }
+
+  private static int getRingIndex(@Nullable Chunk[] ring, long chunkNumber) {
+    return (int) chunkNumber & (ring.length - 1);
   }
 }

@@ -5,10 +5,11 @@ import io.phasegate.core.store.FenceRules;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.store.cache.StoredEntry.Field;
 import io.phasegate.internal.store.cache.StoredEntry.Flag;
+import io.phasegate.internal.store.driver.OverlayWriter;
+import io.phasegate.internal.store.driver.StoredGroups;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
-import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import java.util.ArrayList;
@@ -65,9 +66,10 @@ final class EntryScanner {
     return response.build();
   }
 
-  ScanResponse scanRecords(ScanRequest request) {
+  /** Runs {@code yieldPoint} often, with no lock held. */
+  ScanResponse scanRecords(ScanRequest request, Runnable yieldPoint) {
     List<EntryKey> contractedKeys = new ArrayList<>();
-    ScanResponse response = scanRecords(request, contractedKeys);
+    ScanResponse response = scanRecords(request, contractedKeys, yieldPoint);
     if (!contractedKeys.isEmpty()) {
       contractedKeyListener.accept(contractedKeys);
     }
@@ -75,24 +77,45 @@ final class EntryScanner {
   }
 
   /** Adds the keys of the cache-only entries of contracted versions to {@code contractedKeys}. */
-  ScanResponse scanRecords(ScanRequest request, List<EntryKey> contractedKeys) {
+  ScanResponse scanRecords(
+      ScanRequest request, List<EntryKey> contractedKeys, Runnable yieldPoint) {
+    ScanResponse.Builder response = ScanResponse.newBuilder();
+    OverlayWriter records = new OverlayWriter();
+    response
+        .setNextStart(writeEntries(request, records, contractedKeys, yieldPoint))
+        .addStoredGroupsBuilder()
+        .setOverlay(records.toByteString());
+    return request.getAcceptsStoredGroups()
+        ? response.build()
+        : response
+            .addAllRecords(StoredGroups.listRecords(response.build()))
+            .clearStoredGroups()
+            .build();
+  }
+
+  /** Returns the start of the remaining range, which is empty at the end. */
+  private ByteString writeEntries(
+      ScanRequest request,
+      OverlayWriter records,
+      List<EntryKey> contractedKeys,
+      Runnable yieldPoint) {
     FenceRules.checkEpoch(fence.getFence(), request.getHeader());
     Limits.checkSize(
         "maxBytes", Integer.toUnsignedLong(request.getMaxBytes()), Limits.MAX_BATCH_BYTES);
     ScanPosition position = ScanPosition.parseStart(request.getRange().getStart());
     ScanPosition end =
         ScanPosition.parseEnd(request.getRange().getEnd(), memory.getSegments().size());
-    ScanResponse.Builder response = ScanResponse.newBuilder();
+    byte[] scratch = new byte[ChunkPool.MAX_CHUNK_BYTES];
     int remainingBytes = Math.max(1, request.getMaxBytes());
     for (int chunkCount = 0; position.isBefore(end); ) {
       if (chunkCount == MAX_SCANNED_CHUNK_COUNT) {
-        return response.setNextStart(position.toBytes()).build();
+        return position.toBytes();
       }
       Segment segment = getSegment(position.segmentIndex());
       EntryLog.Chunk chunk;
       int formatId;
       synchronized (segment) {
-        chunk = segment.copyChunk(request, position.address());
+        chunk = segment.copyChunk(request, position.address(), scratch);
         formatId = segment.findFormatId(request.getFormat());
       }
       if (chunk == null) {
@@ -113,22 +136,21 @@ final class EntryScanner {
           continue;
         }
         if (remainingBytes <= 0 || contractedKeys.size() == MAX_CONTRACTED_KEY_COUNT) {
-          return response.setNextStart(entryPosition.toBytes()).build();
+          return entryPosition.toBytes();
         }
         if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos
             || !liveVersions.contains(entry.getVersion())) {
           removeIfUnusable(
               segment, EntryKey.of(request.getFormat(), entry.copyKey()), nowNanos, contractedKeys);
         } else if (request.getReadableVersionsList().contains(entry.getVersion())) {
-          ScannedRecord scanned = entry.toScannedRecord();
-          response.addRecords(scanned);
-          remainingBytes -= scanned.getSerializedSize();
+          remainingBytes -= entry.writeScannedRecord(records);
         }
       }
       chunkCount++;
+      yieldPoint.run();
       position = new ScanPosition(position.segmentIndex(), chunk.getNextChunkAddress());
     }
-    return response.build();
+    return ByteString.EMPTY;
   }
 
   /**

@@ -225,7 +225,7 @@ final class ReplicaAdmission {
                     .formatted(each.nodeId(), each.address()));
   }
 
-  private boolean isNamedInMap() {
+  boolean isNamedInMap() {
     CacheReplicaMap replicaMap = getReplicaMap();
     return replicaMap.containsReplacedAddresses(context.node().id()) && fence.isInMap(replicaMap);
   }

@@ -10,6 +10,7 @@ import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** The fence of a replica, which is unknown from a start until it is recovered. Thread-safe. */
 final class ReplicaFence {
@@ -20,6 +21,7 @@ final class ReplicaFence {
   private volatile FleetState fence = FleetState.getDefaultInstance();
   private volatile boolean recovered;
 
+  private final Consumer<FleetState> fenceCheck;
   private final NodeConfig node;
   private final Set<Address> otherAddresses = ConcurrentHashMap.newKeySet();
   private final Runnable resetListener;
@@ -28,8 +30,16 @@ final class ReplicaFence {
   /** The last generation whose map had this replica, or that in which it started. */
   private volatile long memberGeneration;
 
-  /** {@code resetListener} runs when the replica has dropped its entries. */
-  ReplicaFence(ReplicaMemory memory, NodeConfig node, Runnable resetListener) {
+  /**
+   * {@code fenceCheck} throws for a fence that this build cannot use. {@code resetListener} runs
+   * when the replica has dropped its entries.
+   */
+  ReplicaFence(
+      ReplicaMemory memory,
+      NodeConfig node,
+      Consumer<FleetState> fenceCheck,
+      Runnable resetListener) {
+    this.fenceCheck = fenceCheck;
     this.node = node;
     this.resetListener = resetListener;
     this.memory = memory;
@@ -96,6 +106,7 @@ final class ReplicaFence {
   /** Raises the fence. This does not end recovery, because the request may be old. */
   synchronized void raiseFence(FleetState state) {
     if (state.getEpoch() > fence.getEpoch()) {
+      fenceCheck.accept(state);
       recordMembership(state.getCacheReplicaMap());
       fence = state;
       // Taking each lock waits for the operations that passed the previous fence.

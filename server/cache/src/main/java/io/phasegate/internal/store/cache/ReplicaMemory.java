@@ -19,6 +19,7 @@ final class ReplicaMemory {
   private final long incarnation;
   private final AtomicLong tokenCounter = new AtomicLong();
   private final MemoryLayout layout;
+  private final ChunkPool chunkPool;
   private final List<Segment> segments;
   private volatile boolean awaitingCopies = true;
 
@@ -35,13 +36,17 @@ final class ReplicaMemory {
     this.environment = environment;
     this.startNanos = environment.getMonotonicNanos();
     this.incarnation = environment.nextRandomLong() | 1;
-    ChunkPool chunkPool = new ChunkPool(layout.segmentBytes());
+    this.chunkPool = new ChunkPool(layout.segmentBytes());
     this.segments =
         IntStream.range(0, layout.segmentCount())
             .mapToObj(
                 index ->
                     new Segment(index, layout, chunkPool, removalQueues, this::getElapsedNanos))
             .toList();
+  }
+
+  ChunkPool getChunkPool() {
+    return chunkPool;
   }
 
   List<Segment> getSegments() {

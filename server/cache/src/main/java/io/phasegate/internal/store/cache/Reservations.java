@@ -1,5 +1,7 @@
 package io.phasegate.internal.store.cache;
 
+import java.util.concurrent.TimeUnit;
+
 /** The reserved write sequences of a segment's keys, by hash slot. Not thread-safe. */
 final class Reservations {
   /** The highest sequence that was reserved or written. */
@@ -13,8 +15,14 @@ final class Reservations {
 
   private static final int WRITER_VERSION_OFFSET = 2;
 
-  /** The highest priority of a reservation since the last write. It affects only liveness. */
+  /**
+   * The highest priority of a reservation since the last write, and in the upper half the time of
+   * the latest one in milliseconds. It affects only liveness.
+   */
   private static final int PRIORITY_OFFSET = 3;
+
+  /** Bounds the delay by a holder that has crashed, or whose release was lost. */
+  static final int PRIORITY_TIMEOUT_MILLIS = 2000;
 
   private static final int SLOT_LENGTH = 4;
   static final int SLOT_BYTES = SLOT_LENGTH * Long.BYTES;
@@ -41,18 +49,32 @@ final class Reservations {
   }
 
   /**
+   * Returns whether {@code writerVersion} has reserved the sequences from {@code firstSequence} to
+   * {@code lastSequence}, and no other writer version has reserved any from the first on.
+   */
+  boolean holdsSequences(long keyHash, int writerVersion, long firstSequence, long lastSequence) {
+    int index = allocateSlot(keyHash);
+    return slots[index + WRITER_VERSION_OFFSET] == writerVersion
+        && slots[index + TAKEOVER_OFFSET] < firstSequence
+        && slots[index + SEQUENCE_OFFSET] >= lastSequence;
+  }
+
+  /**
    * Reserves {@code sequence}, unless another writer version with that priority is about to write.
    * Priority 0 tells that the current writer version will not write.
    */
-  boolean tryReserve(long keyHash, long sequence, int writerVersion, int priority) {
+  boolean tryReserve(long keyHash, long sequence, int writerVersion, int priority, long nowNanos) {
     int index = allocateSlot(keyHash);
-    if (slots[index + WRITER_VERSION_OFFSET] != writerVersion
-        && slots[index + PRIORITY_OFFSET] >= priority) {
+    int nowMillis = (int) TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    long held = slots[index + PRIORITY_OFFSET];
+    int heldPriority =
+        nowMillis - (int) (held >> Integer.SIZE) < PRIORITY_TIMEOUT_MILLIS ? (int) held : 0;
+    if (slots[index + WRITER_VERSION_OFFSET] != writerVersion && heldPriority >= priority) {
       return false;
     }
     raiseSequence(index, sequence, writerVersion);
     slots[index + PRIORITY_OFFSET] =
-        priority == 0 ? 0 : Math.max(slots[index + PRIORITY_OFFSET], priority);
+        priority == 0 ? 0 : ((long) nowMillis << Integer.SIZE) | Math.max(heldPriority, priority);
     return true;
   }
 
@@ -94,6 +116,14 @@ final class Reservations {
       slots[index + TAKEOVER_OFFSET] = slots[index + SEQUENCE_OFFSET];
     }
     slots[index + SEQUENCE_OFFSET] = Math.max(slots[index + SEQUENCE_OFFSET], sequence);
+  }
+
+  /** Reads the key's slot, and returns an arbitrary value. Any thread may call it. */
+  long prefetchSlot(long keyHash) {
+    long[] current = slots;
+    return current.length == 0
+        ? 0
+        : current[RemovedOrders.getSlot(keyHash, slotCount) * SLOT_LENGTH];
   }
 
   private int allocateSlot(long keyHash) {

@@ -1,5 +1,6 @@
 package io.phasegate.internal.store.cache;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.internal.store.cache.StoredEntry.Field;
 import io.phasegate.internal.store.cache.StoredEntry.Flag;
@@ -8,6 +9,7 @@ import io.phasegate.protocol.Removal;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.protocol.WriteOrder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,15 +31,23 @@ final class Segment {
   private static final int MAX_COMPACTED_CHUNK_COUNT = 2;
   private static final long FILL_HINT_NANOS = 5_000_000;
 
+  /**
+   * A writer announces to a range for 10 s after it last used it, and retries for 15 s. If the
+   * sequencer is silent, only the entry's merged writes tell it whether the announcement took
+   * effect.
+   */
+  static final long RANGE_RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
+
   final RemovedOrders removedOrders;
   final RemovalHistory removalHistory;
   final Reservations reservations;
+  final EntryLog log;
+  final Sequencers sequencers = new Sequencers();
   private final MemoryLayout layout;
   private final RemovalQueues removalQueues;
   private final LongSupplier elapsedNanos;
-  private final EntryLog log;
   private final Map<String, Integer> formatIds = new HashMap<>();
-  private final List<String> formatsById = new ArrayList<>();
+  private String[] formatsById = {};
   private final List<EntryCounts> countsByFormatId = new ArrayList<>();
 
   /** The minimum token counter of the keys that have no entry, by hash slot. */
@@ -47,6 +57,9 @@ final class Segment {
   private final long[] fillDeadlineNanos;
 
   private long allocatedBytesAfterCompaction;
+
+  /** Until when entries with a range are evicted last. */
+  private long rangeRetentionEndNanos = Long.MIN_VALUE;
 
   Segment(
       int segmentIndex,
@@ -87,34 +100,58 @@ final class Segment {
     if (entry == null || !hasKey(entry, key)) {
       return null;
     }
-    if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos) {
+    if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos && !tryRetainHistory(entry, nowNanos)) {
       deleteEntry(entry);
       return null;
     }
     return entry;
   }
 
+  /** Turns an expired entry with a range into a tombstone of the same write, without moving it. */
+  private boolean tryRetainHistory(StoredEntry entry, long nowNanos) {
+    long endNanos =
+        EntryOperations.computeExpiry(entry.getField(Field.EXPIRY_NANOS), RANGE_RETENTION_NANOS);
+    if (entry.isTombstone() || endNanos <= nowNanos || entry.findRange() == null) {
+      return false;
+    }
+    updateCounts(entry, -1);
+    entry.setContent(
+        new EntryContent(
+            entry.getField(Field.REVISION),
+            Envelope.getDefaultInstance(),
+            /* tableBacked= */ false,
+            entry.copyMergedWrites()));
+    entry.setExpiry(endNanos);
+    return true;
+  }
+
+  void recordRangeWrite(long nowNanos) {
+    rangeRetentionEndNanos = nowNanos + RANGE_RETENTION_NANOS;
+  }
+
   private boolean hasKey(StoredEntry entry, EntryKey key) {
-    return entry.getFormatId() == findFormatId(key.format()) && entry.copyKey().equals(key.key());
+    return formatsById[entry.getFormatId()].equals(key.format()) && entry.hasKey(key.key());
   }
 
   /** Returns a copy of the first chunk from {@code address} that may hold a selected entry. */
-  EntryLog.@Nullable Chunk copyChunk(ScanRequest request, long address) {
+  EntryLog.@Nullable Chunk copyChunk(ScanRequest request, long address, byte[] scratch) {
     int formatId = findFormatId(request.getFormat());
     return formatId < 0
         ? null
         : log.copyChunk(
-            address, countsByFormatId.get(formatId).getSelectedVersionBits(formatId, request));
+            address,
+            countsByFormatId.get(formatId).getSelectedVersionBits(formatId, request),
+            scratch);
   }
 
   /** Returns a copy of the first chunk from {@code address}. */
   EntryLog.@Nullable Chunk copyChunk(long address) {
-    return log.copyChunk(address, /* versionBits= */ -1);
+    return log.copyChunk(address, /* versionBits= */ -1, new byte[0]);
   }
 
   /** Returns the formats by their ID. */
   List<String> listFormats() {
-    return List.copyOf(formatsById);
+    return List.of(formatsById);
   }
 
   long getMinTokenCounter(EntryKey key, @Nullable StoredEntry entry) {
@@ -166,9 +203,7 @@ final class Segment {
       long expectedRevision,
       int expectedVersion,
       Envelope envelope) {
-    if (entry == null
-        || entry.getField(Field.REVISION) != expectedRevision
-        || entry.getVersion() != expectedVersion) {
+    if (entry == null || !entry.hasRevisionAndVersion(expectedRevision, expectedVersion)) {
       return false;
     }
     replaceEnvelope(key, entry, envelope);
@@ -176,12 +211,19 @@ final class Segment {
   }
 
   void replaceEnvelope(EntryKey key, StoredEntry entry, Envelope envelope) {
+    replaceEnvelope(key, entry, envelope, envelope.toByteString());
+  }
+
+  /** {@code envelopeBytes} is the serialized {@code envelope}. */
+  void replaceEnvelope(
+      EntryKey key, StoredEntry entry, Envelope envelope, ByteString envelopeBytes) {
     storeEntry(
         key,
         entry,
         new EntryContent(
             entry.getField(Field.REVISION),
             envelope,
+            envelopeBytes,
             entry.hasFlag(Flag.TABLE_BACKED),
             entry.copyMergedWrites()));
   }
@@ -290,7 +332,8 @@ final class Segment {
       log.removeExpiredEntries(
           nowNanos,
           entry -> {
-            if (entry.getField(Field.KEY_HASH) == protectedKeyHash) {
+            if (entry.getField(Field.KEY_HASH) == protectedKeyHash
+                || tryRetainHistory(entry, nowNanos)) {
               return;
             }
             if (removalQueues.isStalled()) {
@@ -309,11 +352,14 @@ final class Segment {
               && (log.getLiveBytes() > layout.segmentBytes() * 3 / 4
                   || log.getEntryCount() > layout.maxSegmentEntryCount()
                   || chunkCount > log.getChunkCount());
+      boolean retainsRanges =
+          nowNanos < rangeRetentionEndNanos && chunkCount <= log.getChunkCount();
       log.freeOldestChunk(
           entry -> {
             if (evicting
                 && !entry.hasFlag(Flag.REFERENCED)
-                && entry.getField(Field.KEY_HASH) != protectedKeyHash) {
+                && entry.getField(Field.KEY_HASH) != protectedKeyHash
+                && !(retainsRanges && entry.findRange() != null)) {
               evictEntry(entry);
             } else {
               log.moveEntry(entry, entry.getSize())
@@ -350,7 +396,9 @@ final class Segment {
     return formatIds.computeIfAbsent(
         format,
         unused -> {
-          formatsById.add(format);
+          formatsById = Arrays.copyOf(formatsById, formatsById.length + 1);
+          // All segments share the string, so a lookup finds it in the processor's cache.
+          formatsById[formatsById.length - 1] = format.intern();
           countsByFormatId.add(new EntryCounts());
           return countsByFormatId.size() - 1;
         });

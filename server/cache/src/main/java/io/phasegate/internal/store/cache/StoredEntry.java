@@ -5,9 +5,13 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.internal.spi.EntryBatches;
 import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.internal.store.driver.Messages;
+import io.phasegate.internal.store.driver.OverlayWriter;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.MergedWrites;
 import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.SequenceRange;
 import io.phasegate.protocol.WriteOrder;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -74,7 +78,7 @@ final class StoredEntry {
   static int computeSize(ByteString key, EntryContent content) {
     return HEADER_BYTES
         + key.size()
-        + content.envelope().getSerializedSize()
+        + content.envelopeBytes().size()
         + content.mergedWrites().size();
   }
 
@@ -143,6 +147,10 @@ final class StoredEntry {
     return buffer.getInt(offset + VERSION_OFFSET);
   }
 
+  boolean hasRevisionAndVersion(long revision, int version) {
+    return getField(Field.REVISION) == revision && getVersion() == version;
+  }
+
   boolean isTombstone() {
     return getVersion() == EntryBatches.TOMBSTONE_VERSION;
   }
@@ -153,6 +161,42 @@ final class StoredEntry {
 
   ByteString copyKey() {
     return copyBytes(offset + HEADER_BYTES, buffer.getShort(offset + KEY_LENGTH_OFFSET));
+  }
+
+  boolean hasKey(ByteString key) {
+    if (buffer.getShort(offset + KEY_LENGTH_OFFSET) != key.size()) {
+      return false;
+    }
+    for (int index = 0; index < key.size(); index++) {
+      if (buffer.get(offset + HEADER_BYTES + index) != key.byteAt(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void writeOrder(ResponseWriter reply) {
+    reply.writeOrder(
+        EntryReply.ORDER_FIELD_NUMBER,
+        getField(Field.ORDER_GENERATION),
+        getField(Field.ORDER_START_NUMBER),
+        getField(Field.ORDER_SEQUENCE));
+  }
+
+  void writeEnvelope(ResponseWriter reply) {
+    reply.writeBytes(
+        EntryReply.ENVELOPE_FIELD_NUMBER,
+        buffer,
+        getEnvelopeOffset(),
+        buffer.getInt(offset + ENVELOPE_LENGTH_OFFSET));
+  }
+
+  void writeMergedWrites(ResponseWriter reply) {
+    reply.writeBytes(
+        EntryReply.MERGED_WRITES_FIELD_NUMBER,
+        buffer,
+        getMergedWritesOffset(),
+        buffer.getInt(offset + MERGED_WRITES_LENGTH_OFFSET));
   }
 
   void setKey(int formatId, EntryKey key) {
@@ -172,20 +216,32 @@ final class StoredEntry {
     return length == 0 ? ByteString.EMPTY : copyBytes(getMergedWritesOffset(), length);
   }
 
+  /** Returns the range of sequences to which the entry's write belongs, if any. */
+  @Nullable SequenceRange findRange() {
+    // Only an exclusive write has a range, so other entries are not parsed.
+    if (hasFlag(Flag.TABLE_BACKED) || getField(Field.WRITER_VERSION) >= 0) {
+      return null;
+    }
+    SequenceRange range =
+        Messages.parseMessage(MergedWrites.parser(), copyMergedWrites()).getRange();
+    return range.getFirstSequence() == 0 ? null : range;
+  }
+
   Envelope getEnvelope() {
     return Messages.parseMessage(Envelope.parser(), copyEnvelopeBytes());
   }
 
   void setContent(EntryContent content) {
     Envelope envelope = content.envelope();
+    ByteBuffer bytes = content.envelopeBytes().asReadOnlyByteBuffer();
     chunk.versionBits |= EntryLog.getVersionBit(getFormatId(), envelope.getVersion());
     setField(Field.REVISION, content.revision());
     setFlag(Flag.TABLE_BACKED, content.tableBacked());
     setFlag(Flag.HAS_RESIDUALS, envelope.getResidualsCount() > 0);
     buffer
         .putInt(offset + VERSION_OFFSET, envelope.getVersion())
-        .putInt(offset + ENVELOPE_LENGTH_OFFSET, envelope.getSerializedSize())
-        .put(getEnvelopeOffset(), envelope.toByteArray())
+        .putInt(offset + ENVELOPE_LENGTH_OFFSET, bytes.remaining())
+        .put(getEnvelopeOffset(), bytes, bytes.position(), bytes.remaining())
         .putInt(offset + MERGED_WRITES_LENGTH_OFFSET, content.mergedWrites().size())
         .put(getMergedWritesOffset(), content.mergedWrites().toByteArray());
   }
@@ -208,6 +264,17 @@ final class StoredEntry {
         .setRevision(getField(Field.REVISION))
         .setEnvelope(getEnvelope())
         .build();
+  }
+
+  /** Like {@link #toScannedRecord}, for an entry of a chunk's copy. Returns the record's size. */
+  @SuppressWarnings("ByteBufferBackingArray") // A copy wraps a whole array.
+  int writeScannedRecord(OverlayWriter output) {
+    return output.writeRecord(
+        UnsafeByteOperations.unsafeWrap(
+            buffer.array(), offset + HEADER_BYTES, buffer.getShort(offset + KEY_LENGTH_OFFSET)),
+        getField(Field.REVISION),
+        UnsafeByteOperations.unsafeWrap(
+            buffer.array(), getEnvelopeOffset(), buffer.getInt(offset + ENVELOPE_LENGTH_OFFSET)));
   }
 
   /** Copies everything but the capacity to {@code target}. */

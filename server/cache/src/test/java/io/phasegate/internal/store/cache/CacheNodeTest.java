@@ -1,11 +1,14 @@
 package io.phasegate.internal.store.cache;
 
+import static io.phasegate.store.conformance.StoreFixtures.createConversion;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
+import static io.phasegate.store.conformance.StoreFixtures.createScan;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.protobuf.ByteString;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
@@ -17,13 +20,17 @@ import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.internal.store.driver.CacheMethods;
+import io.phasegate.internal.store.driver.StoredGroups;
 import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Role;
 import io.phasegate.simulator.SimulatedProcess;
@@ -85,6 +92,32 @@ class CacheNodeTest extends CacheConformance {
   @Override
   protected void advanceTime(Duration duration) {
     simulation.runFor(duration);
+  }
+
+  @Test
+  void convertsPackedRecordsOnEveryReplica() {
+    raiseFence(1, 1, 1);
+    IntStream.range(0, 50)
+        .forEach(index -> awaitResult(writeRecord(1, "key" + index, createEnvelope(1, "old"))));
+    raiseFence(3, 2, 1, 2);
+    ScanRequest scan = createScan(3, 0, 2).setMaxBytes(1 << 20).build();
+    ScanResponse parsed = awaitResult(store.scanRecords(scan));
+
+    ScanResponse packed =
+        awaitResult(store.scanRecords(scan.toBuilder().setAcceptsStoredGroups(true).build()));
+    ConvertRequest request = createConversion(scan, parsed);
+    ByteString records =
+        ConvertRequest.newBuilder().addAllRecords(request.getRecordsList()).build().toByteString();
+    ConvertRequest.Builder packedRequest = request.toBuilder().clearRecords();
+    assertFailure(
+        store.convertRecords(packedRequest.setPackedRecords(records.substring(0, 5)).build()),
+        ErrorCode.INVALID_ARGUMENT);
+    awaitResult(store.convertRecords(packedRequest.setPackedRecords(records).build()));
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(packed.getRecordsList()).isEmpty();
+    assertThat(StoredGroups.listRecords(packed)).hasSize(50).isEqualTo(parsed.getRecordsList());
+    assertThat(countRecords()).containsOnlyKeys(2);
   }
 
   @Test
@@ -160,17 +193,19 @@ class CacheNodeTest extends CacheConformance {
     NodeConfig node = config.nodes().get(shard);
     SimulatedProcess process = simulation.startProcess(node.id());
     processes[shard] = process;
-    ClusterConfig cluster =
-        new ClusterConfig(
-            "test",
-            Path.of("unused"),
-            null,
-            new CoordinatorConfig(List.of(createNode("coordinator")), Duration.ofSeconds(10)),
-            Map.of(StoreKind.CACHE, config));
-    return process.startNode(cluster, node, CacheNode::start);
+    return process.startNode(createCluster(config), node, CacheNode::start);
   }
 
-  private static NodeConfig createNode(String id) {
+  static ClusterConfig createCluster(StoreConfig cache) {
+    return new ClusterConfig(
+        "test",
+        Path.of("unused"),
+        null,
+        new CoordinatorConfig(List.of(createNode("coordinator")), Duration.ofSeconds(10)),
+        Map.of(StoreKind.CACHE, cache));
+  }
+
+  static NodeConfig createNode(String id) {
     return new NodeConfig(id, new Address(id, 7000), 0);
   }
 }

@@ -1,8 +1,10 @@
 package io.phasegate.internal.store.cache;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.phasegate.internal.store.cache.StoredEntry.Field;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -28,6 +30,35 @@ class EntryLogTest {
             .summaryStatistics();
 
     assertThat(doubling.getMax()).isLessThan(doubling.getSum() / 5);
+  }
+
+  @Test
+  void findsEntriesWhileRingOfChunksWrapsAndGrows() {
+    EntryLog log = new EntryLog(new ChunkPool(16 * ENTRY_BYTES), 0, 1);
+    long firstHash = 0;
+    for (long hash = 0; hash < 100; hash++) {
+      log.appendEntry(hash, ENTRY_BYTES).setField(Field.KEY_HASH, hash);
+      if (hash % 3 == 2) {
+        log.freeOldestChunk(log::removeEntry);
+        assertThat(log.findEntry(firstHash++)).isNull();
+      }
+      for (long stored = firstHash; stored <= hash; stored++) {
+        assertThat(requireNonNull(log.findEntry(stored)).getField(Field.KEY_HASH))
+            .isEqualTo(stored);
+      }
+    }
+  }
+
+  @Test
+  void prefetchesNoBufferOfFreedChunk() {
+    EntryLog log = new EntryLog(new ChunkPool(16 * ENTRY_BYTES), 0, 1);
+    log.appendEntry(7, ENTRY_BYTES).setField(Field.KEY_HASH, 7);
+    long address = log.prefetchAddress(7);
+    assertThat(log.prefetchBuffer(address)).isNotNull();
+
+    log.freeOldestChunk(log::removeEntry);
+
+    assertThat(log.prefetchBuffer(address)).isNull();
   }
 
   /** Appends the entries of {@code step} to each log, and returns the heap that this allocated. */

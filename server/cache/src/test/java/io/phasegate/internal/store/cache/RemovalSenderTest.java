@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.internal.membership.SessionActivity;
 import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.internal.spi.EntryBatches;
+import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
@@ -39,7 +44,10 @@ class RemovalSenderTest {
         new ReplicaMemory(process, MemoryLayout.create(16 << 20, 1 << 30, 1 << 30), 1);
     ReplicaFence fence =
         new ReplicaFence(
-            memory, new NodeConfig("cache-1", new Address("cache-1", 7000), 0), () -> {});
+            memory,
+            new NodeConfig("cache-1", new Address("cache-1", 7000), 0),
+            state -> {},
+            () -> {});
     fence.recoverFence(FleetState.newBuilder().setEpoch(1).build());
     AtomicInteger receivedCount = new AtomicInteger();
     RpcChannel peer =
@@ -111,18 +119,33 @@ class RemovalSenderTest {
         new ReplicaMemory(process, MemoryLayout.create(16 << 20, 64 << 20, 1 << 30), 1);
     ReplicaFence fence =
         new ReplicaFence(
-            memory, new NodeConfig("cache-1", new Address("cache-1", 7000), 0), () -> {});
+            memory,
+            new NodeConfig("cache-1", new Address("cache-1", 7000), 0),
+            state -> {},
+            () -> {});
     fence.recoverFence(FleetState.getDefaultInstance());
     StartNumbers startNumbers = new StartNumbers();
     startNumbers.markAnnounced();
-    EntryOperations operations = new EntryOperations(memory, fence, startNumbers);
     EntryCommand.Builder command =
         EntryCommand.newBuilder()
             .setKind(EntryCommand.Kind.DELETE)
             .setKey(ByteString.copyFromUtf8("key"))
             .setOrder(WriteOrder.newBuilder().setSequence(1));
+    BatchHandler handler =
+        new BatchHandler(
+            memory,
+            fence,
+            startNumbers,
+            new SessionActivity(),
+            new SimpleMeterRegistry().counter("stale"),
+            keys -> {});
     Supplier<EntryReply> sender =
-        () -> operations.runCommand(EntryBatch.getDefaultInstance(), command.build(), 0);
+        () ->
+            EntryBatches.getOnlyReply(
+                Messages.parseMessage(
+                    EntryBatchResponse.parser(),
+                    handler.runBatch(
+                        EntryBatch.newBuilder().addCommands(command).build().toByteArray())));
     RemovalQueues queues = memory.getRemovalQueues();
     queues.setPeerSilent(0, isPeerSilent);
     LongStream.range(0, isPeerSilent ? queues.getCapacity() : queues.getCapacity() * 3 / 4)

@@ -1,11 +1,14 @@
 package io.phasegate.internal.store.cache;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.MergedWrites;
 import io.phasegate.protocol.Removal;
 import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.SequenceRange;
 import io.phasegate.protocol.VersionCounts;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
@@ -165,6 +168,62 @@ class SegmentTest {
     assertThat(countVersions(copyChunks(segment, 0))).isEqualTo(Map.of(1, 1L));
   }
 
+  @Test
+  void evictsEntryWithRangeOnlyAfterItsRetention() {
+    Segment segment = createSegment(200_000, Long.MAX_VALUE);
+    storeRangeEntry(segment, "contended");
+
+    IntStream.range(0, 1000).forEach(index -> storePayload(segment, "first-" + index, 1000));
+    assertThat(segment.findEntry(createKey("contended"), nowNanos)).isNotNull();
+
+    nowNanos += Segment.RANGE_RETENTION_NANOS;
+    IntStream.range(0, 1000).forEach(index -> storePayload(segment, "second-" + index, 1000));
+    assertThat(segment.findEntry(createKey("contended"), nowNanos)).isNull();
+  }
+
+  @Test
+  void staysWithinLimitIfEveryEntryHasRange() {
+    Segment segment = createSegment(200_000, Long.MAX_VALUE);
+
+    IntStream.range(0, 1000).forEach(index -> storeRangeEntry(segment, "key-" + index));
+
+    assertThat(segment.getUsedBytes()).isLessThanOrEqualTo(200_000);
+  }
+
+  @Test
+  void keepsHistoryOfExpiredEntryWithRangeForItsRetention() {
+    Segment segment = createSegment(200_000, Long.MAX_VALUE);
+    storeRangeEntry(segment, "contended").setExpiry(1);
+
+    StoredEntry tombstone = requireNonNull(segment.findEntry(createKey("contended"), 1));
+
+    assertThat(tombstone.isTombstone()).isTrue();
+    assertThat(tombstone.findRange()).isNotNull();
+    VersionCounts.Builder counts = VersionCounts.newBuilder();
+    segment.addCounts("format", counts);
+    assertThat(counts.getRecordCountsOrDefault(1, 0)).isZero();
+    assertThat(segment.findEntry(createKey("contended"), 1 + Segment.RANGE_RETENTION_NANOS))
+        .isNull();
+  }
+
+  private StoredEntry storeRangeEntry(Segment segment, String name) {
+    Envelope envelope =
+        Envelope.newBuilder().setVersion(1).setPayload(ByteString.copyFrom(new byte[1000])).build();
+    ByteString history =
+        MergedWrites.newBuilder()
+            .setRange(SequenceRange.newBuilder().setFirstSequence(1))
+            .build()
+            .toByteString();
+    segment.recordRangeWrite(nowNanos);
+    StoredEntry entry =
+        segment.storeEntry(
+            createKey(name),
+            null,
+            new EntryContent(1, envelope, /* tableBacked= */ false, history));
+    entry.setField(StoredEntry.Field.WRITER_VERSION, -2);
+    return entry;
+  }
+
   private static long getDirectBytes() {
     return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
         .mapToLong(BufferPoolMXBean::getMemoryUsed)
@@ -205,9 +264,9 @@ class SegmentTest {
     ScanRequest scan =
         ScanRequest.newBuilder().setFormat("format").setTargetVersion(targetVersion).build();
     List<EntryLog.Chunk> chunks = new ArrayList<>();
-    for (EntryLog.Chunk chunk = segment.copyChunk(scan, 0);
+    for (EntryLog.Chunk chunk = segment.copyChunk(scan, 0, new byte[0]);
         chunk != null;
-        chunk = segment.copyChunk(scan, chunk.getNextChunkAddress())) {
+        chunk = segment.copyChunk(scan, chunk.getNextChunkAddress(), new byte[0])) {
       chunks.add(chunk);
     }
     return chunks;

@@ -13,6 +13,8 @@ public interface BackfillHost {
 
   long getClusterId();
 
+  long getCommittedEpoch();
+
   /** Receives every count that the backfill obtains. */
   void handleCounts(String format, StoreKind store, int shard, VersionCounts counts);
 

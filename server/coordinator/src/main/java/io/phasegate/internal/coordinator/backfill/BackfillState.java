@@ -156,6 +156,25 @@ public final class BackfillState {
   }
 
   /**
+   * Repeats the scan of every named job, because the table may have lost results. The markers
+   * prevent a second result, and a shard that still has the job's watermark needs no scan.
+   */
+  public void restartAllJobs() {
+    for (RecordPass job : listJobs()) {
+      String key = RecordPasses.formatKey(job);
+      FormatBackfill earlier = getStoredBackfill(key);
+      restartScan(key);
+      if (earlier.getCheckpointsMap().values().stream().allMatch(ShardCheckpoint::getSettled)) {
+        formats.put(
+            key,
+            getStoredBackfill(key).toBuilder()
+                .setConvertedRecordCount(earlier.getConvertedRecordCount())
+                .build());
+      }
+    }
+  }
+
+  /**
    * Returns whether a worker has begun a check of the format of {@code capabilities}, and none of
    * their own checks has finished its latest scan.
    */

@@ -26,6 +26,7 @@ final class FormatStaging {
   private final List<QuarantinedRecord> earlyFailures = new ArrayList<>();
 
   private @Nullable StagingTarget target;
+  private boolean hasSeenWorker;
 
   FormatStaging(FormatState state) {
     this.state = state;
@@ -44,6 +45,7 @@ final class FormatStaging {
             : !Objects.equals(previous, target);
     if (changed) {
       earlyFailures.clear();
+      hasSeenWorker = false;
     }
     return changed;
   }
@@ -52,6 +54,22 @@ final class FormatStaging {
     return earlyFailures.size() < MAX_EARLY_FAILURE_COUNT
         ? Optional.ofNullable(target)
         : Optional.empty();
+  }
+
+  /**
+   * Returns whether no shard should begin a copy yet. A write of a frozen record costs more, and in
+   * a rollout the workers may be the last to get the new converters.
+   */
+  boolean awaitsWorker() {
+    return target != null && !hasSeenWorker && isEarly();
+  }
+
+  void recordCapableWorker() {
+    hasSeenWorker = true;
+  }
+
+  boolean hasEarlyFailures() {
+    return !earlyFailures.isEmpty();
   }
 
   boolean isEarly() {

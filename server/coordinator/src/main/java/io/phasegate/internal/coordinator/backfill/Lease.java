@@ -16,6 +16,7 @@ final class Lease {
   long lastSplitNanos;
   long lastProgressNanos;
   long convertedCount;
+  long batchMicros;
 
   Lease(long id, ShardJob shard, Peer worker, LocatorRange range, long nowNanos) {
     this.id = id;

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The checks and named jobs that one leader runs beside the conversions. */
@@ -130,6 +131,7 @@ final class PassRegistry {
       return !stored.getScanFinished();
     }
     return scheduler.isLastWorkerActive(job)
+        || scheduler.isWaitingForStaging(job)
         || !context.hasElapsed(
             job.lastLeaseNanos, stored.getHadWorker() ? NEXT_LEASE_TIMEOUT : FIRST_LEASE_TIMEOUT);
   }
@@ -174,7 +176,7 @@ final class PassRegistry {
                 .build());
   }
 
-  List<PassStatus> listStatuses(String format) {
+  List<PassStatus> listStatuses(String format, ToLongFunction<FormatJob> remainingCounter) {
     return jobs.values().stream()
         .filter(job -> format.isEmpty() || job.format.equals(format))
         .map(
@@ -183,12 +185,11 @@ final class PassRegistry {
                     .setPass(Objects.requireNonNull(passes.get(job.key)))
                     .setFinished(job.isFinished())
                     .setProgress(
-                        job.getProgress()
-                            .clearEtaSeconds()
+                        job.getProgress(remainingCounter.applyAsLong(job))
                             .setWorkerCount(scheduler.countWorkers(job))
-                            .setLacksWorker(scheduler.lacksWorker(job))
+                            .setLacksWorker(scheduler.hasLackedWorker(job))
                             .setThrottleReason(
-                                scheduler.lacksWorker(job)
+                                scheduler.hasLackedWorker(job)
                                     ? "no backfill worker has its code"
                                     : scheduler.describeLimit(job)))
                     .build())

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +35,22 @@ final class WorkerQueue {
   private final BackfillContext context;
 
   /** Grouped by build, so that a search skips all incapable workers of a build at once. */
-  private final Map<AcquireTaskRequest, Deque<Waiter>> waiters = new LinkedHashMap<>();
+  private final Map<AcquireTaskRequest, BuildQueue> queues = new LinkedHashMap<>();
 
   private final Map<Long, Repair> repairs = new LinkedHashMap<>();
   private final List<Repair> unassignedRepairs = new ArrayList<>();
 
   record Waiter(Peer peer, CompletableFuture<BackfillTask> response, long arrivalNanos) {}
+
+  /** The waiting workers of one build. */
+  private record BuildQueue(
+      List<StoreKind> stores, Map<String, WorkerFormat> formatsByName, Deque<Waiter> waiters) {
+    static BuildQueue create(AcquireTaskRequest build) {
+      Map<String, WorkerFormat> formatsByName = new HashMap<>();
+      build.getFormatsList().forEach(format -> formatsByName.put(format.getFormat(), format));
+      return new BuildQueue(build.getStoresList(), formatsByName, new ArrayDeque<>());
+    }
+  }
 
   private record Repair(
       FormatJob job,
@@ -54,13 +65,17 @@ final class WorkerQueue {
 
   CompletableFuture<BackfillTask> addWaiter(Peer peer, AcquireTaskRequest request) {
     Waiter waiter = new Waiter(peer, new CompletableFuture<>(), context.getNowNanos());
-    waiters.computeIfAbsent(request, build -> new ArrayDeque<>()).add(waiter);
+    queues.computeIfAbsent(request, BuildQueue::create).waiters().add(waiter);
     assignRepairs();
     return waiter.response();
   }
 
   void removeWaiters(Peer peer) {
     answerWithoutTask(waiter -> waiter.peer().equals(peer));
+  }
+
+  boolean hasAnyWaiter() {
+    return queues.values().stream().anyMatch(build -> !build.waiters().isEmpty());
   }
 
   boolean hasWaiter(FormatJob job, StoreKind store) {
@@ -143,13 +158,14 @@ final class WorkerQueue {
   }
 
   private void answerWithoutTask(Predicate<Waiter> selector) {
-    for (Deque<Waiter> queue : waiters.values()) {
+    for (BuildQueue build : queues.values()) {
+      Deque<Waiter> queue = build.waiters();
       queue.stream()
           .filter(selector)
           .forEach(waiter -> waiter.response().complete(BackfillTask.getDefaultInstance()));
       queue.removeIf(waiter -> waiter.response().isDone());
     }
-    waiters.values().removeIf(Deque::isEmpty);
+    queues.values().removeIf(build -> build.waiters().isEmpty());
   }
 
   private @Nullable Deque<Waiter> findQueue(FormatJob job, StoreKind store) {
@@ -158,27 +174,22 @@ final class WorkerQueue {
 
   private @Nullable Deque<Waiter> findQueue(
       FormatJob job, StoreKind store, Set<Integer> extraVersions) {
-    return waiters.entrySet().stream()
-        .filter(
-            entry ->
-                !entry.getValue().isEmpty() && isCapable(entry.getKey(), job, store, extraVersions))
-        .map(Map.Entry::getValue)
+    return queues.values().stream()
+        .filter(build -> !build.waiters().isEmpty() && isCapable(build, job, store, extraVersions))
+        .map(BuildQueue::waiters)
         .min(Comparator.comparingLong(queue -> queue.element().arrivalNanos()))
         .orElse(null);
   }
 
   private static boolean isCapable(
-      AcquireTaskRequest worker, FormatJob job, StoreKind store, Set<Integer> extraVersions) {
-    return worker.getStoresList().contains(store)
-        && worker.getFormatsList().stream()
-            .anyMatch(
-                format ->
-                    format.getFormat().equals(job.format)
-                        && (job.pass == null
-                            || format.getPassNamesList().contains(job.pass.getName()))
-                        && format.getVersionsList().containsAll(job.target.getLiveVersionsList())
-                        && format.getVersionsList().containsAll(extraVersions)
-                        && hasEarlyConverters(format, job));
+      BuildQueue build, FormatJob job, StoreKind store, Set<Integer> extraVersions) {
+    WorkerFormat format = build.formatsByName().get(job.format);
+    return format != null
+        && build.stores().contains(store)
+        && (job.pass == null || format.getPassNamesList().contains(job.pass.getName()))
+        && format.getVersionsList().containsAll(job.target.getLiveVersionsList())
+        && format.getVersionsList().containsAll(extraVersions)
+        && hasEarlyConverters(format, job);
   }
 
   /** Before the switch, builds without the staged version run too. */

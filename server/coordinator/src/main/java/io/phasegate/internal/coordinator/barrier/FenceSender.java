@@ -1,5 +1,6 @@
 package io.phasegate.internal.coordinator.barrier;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.ReplicaStart;
@@ -7,12 +8,15 @@ import io.phasegate.internal.config.ClusterLayouts;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.internal.spi.PrimaryLease;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,6 +31,7 @@ final class FenceSender {
   private final Map<StoreKind, FencedStore> stores;
   private FleetState fence = FleetState.getDefaultInstance();
   private @Nullable ShardBroadcast broadcast;
+  private long leaseStoreEpoch;
 
   FenceSender(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
     this.term = term;
@@ -68,20 +73,57 @@ final class FenceSender {
 
   /** A cache replica loses its fence in a restart, and an external one cannot ask for it. */
   private void refreshCacheFence(CacheStore cache) {
-    IntStream.range(0, cache.getShardCount())
-        .forEach(shard -> cache.restoreFence(shard, this::readFence));
+    IntStream.range(0, cache.getShardCount()).forEach(this::restoreCacheFence);
     term.schedule(CACHE_REFRESH_INTERVAL, () -> refreshCacheFence(cache));
   }
 
+  void restoreCacheFence(int shard) {
+    if (stores.get(StoreKind.CACHE) instanceof CacheStore cache) {
+      cache.restoreFence(shard, () -> readFence(shard));
+    }
+  }
+
+  /** Returns an epoch that every shard of the store that renews leases has as its fence, or 0. */
+  long getLeaseStoreEpoch() {
+    if (broadcast != null
+        && broadcast.hasQuorumOf(PrimaryLease.selectLeaseStore(stores.keySet()))) {
+      leaseStoreEpoch = fence.getEpoch();
+    }
+    return leaseStoreEpoch;
+  }
+
+  /** Returns an unstarted check that every shard of that store serves, and at no later epoch. */
+  ShardBroadcast createLeaseStoreCheck() {
+    StoreKind kind = PrimaryLease.selectLeaseStore(stores.keySet());
+    return new ShardBroadcast(
+        term,
+        Map.of(kind, Objects.requireNonNull(stores.get(kind))),
+        (store, shard) ->
+            store.checkFence(
+                PrimaryLease.createFenceCheck(
+                    term.getState().getSteps().getCommittedState(), shard)));
+  }
+
+  /** Until every shard has a grant, a writer can still skip its invalidation as in the vacancy. */
+  private FleetState checkGrantStored(FleetState state, int shard) {
+    long grantEpoch = PrimaryLease.getGrant(state, shard).getGrantEpoch();
+    if (grantEpoch > 0 && grantEpoch > getLeaseStoreEpoch()) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE, "a shard lacks the fence of grantEpoch=" + grantEpoch);
+    }
+    return state;
+  }
+
   /** Commits a command first, so that a deposed leader cannot return an old fence. */
-  private CompletableFuture<ReplicaStart> readFence() {
+  private CompletableFuture<ReplicaStart> readFence(int shard) {
     return CompletableFuture.completedFuture(
             LogCommand.newBuilder().setPropose(Empty.getDefaultInstance()))
         .thenComposeAsync(term::appendCommand, term)
         .thenApplyAsync(
             result ->
                 new ReplicaStart(
-                    term.getState().getSteps().getFence(), term.getState().getStartNumber()),
+                    checkGrantStored(term.getState().getSteps().getFence(), shard),
+                    term.getState().getStartNumber()),
             term);
   }
 

@@ -21,14 +21,11 @@ final class MemberLinks {
   }
 
   /**
-   * Records a report. A link has failed once it lags by {@code maxAgeMillis}.
+   * Records the report of a later check. A link has failed once it lags by {@code maxAgeMillis}.
    *
    * @param firstCheckId the start of the current series of checks
    */
   void recordEvidence(LinkEvidence newEvidence, long firstCheckId, long maxAgeMillis) {
-    if (newEvidence.getCheckId() <= evidence.getCheckId()) {
-      return;
-    }
     evidence = newEvidence;
     silentProbeId = 0;
     long oldestCheckId = evidence.getCheckId();
@@ -54,6 +51,10 @@ final class MemberLinks {
 
   long getReportedCheckId() {
     return evidence.getCheckId();
+  }
+
+  boolean isLagging(String nodeId) {
+    return evidence.containsLaggingLinks(nodeId);
   }
 
   List<String> getFailedNodeIds() {

@@ -6,9 +6,7 @@ import io.phasegate.internal.protocol.LinkCheck;
 import io.phasegate.internal.rpc.ProbeResult;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
-import java.util.List;
 
 /**
  * Probes the members whose report of a link check is overdue. In a large fleet some process is
@@ -35,18 +33,29 @@ final class PauseProber {
     this.enabled = enabled;
   }
 
-  void probeOverdueMembers(Collection<MemberLinks> members, LinkCheck latestCheck, long nowId) {
+  void probeOverdueMembers(LinkReports reports, LinkCheck latestCheck, long nowId) {
     if (latestCheck.getId() > lastCheckId) {
       lastCheckId = latestCheck.getId();
       pendingChecks.add(latestCheck);
+      // The next tick would start the probes up to 100 ms later.
+      term.schedule(ROUND_TRIP_TIMEOUT, term::requestEvaluation);
     }
     while (!pendingChecks.isEmpty() && isOverdue(pendingChecks.element(), nowId)) {
       overdueCheckId = pendingChecks.remove().getId();
     }
-    List<MemberLinks> overdueMembers =
-        members.stream().filter(links -> links.getReportedCheckId() < overdueCheckId).toList();
-    if (enabled && overdueMembers.size() <= MAX_PROBE_COUNT) {
-      overdueMembers.stream()
+    // A member without a failed link reports after one round trip. Those with one can be many.
+    long lateCheckId = overdueCheckId;
+    for (LinkCheck check : pendingChecks) {
+      lateCheckId =
+          nowId - check.getId() >= ROUND_TRIP_TIMEOUT.toMillis() ? check.getId() : lateCheckId;
+    }
+    long probedCheckId =
+        reports.countUnreportedMembers(lateCheckId) <= MAX_PROBE_COUNT
+            ? lateCheckId
+            : overdueCheckId;
+    if (enabled && reports.countUnreportedMembers(probedCheckId) <= MAX_PROBE_COUNT) {
+      reports
+          .streamUnreportedMembers(probedCheckId)
           .filter(links -> !links.probing)
           .forEach(links -> probeMember(links, nowId));
     }

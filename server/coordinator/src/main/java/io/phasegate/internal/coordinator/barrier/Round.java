@@ -123,6 +123,19 @@ final class Round {
     return awaitedSessionIds.isEmpty();
   }
 
+  /** Returns whether every application has answered, but a node or a shard has not. */
+  boolean awaitsOnlyStores() {
+    return isAwaitingAnswer()
+        && awaitedSessionIds.stream()
+            .allMatch(
+                sessionId ->
+                    term.getState()
+                        .getMembers()
+                        .findMember(sessionId)
+                        .filter(Member::isNode)
+                        .isPresent());
+  }
+
   private boolean isAwaitingAnswer() {
     return !awaitedSessionIds.isEmpty() || (nodesIncluded && !shards.hasQuorum());
   }

@@ -5,6 +5,8 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.config.KnownPlacement;
+import io.phasegate.internal.config.Placement;
 import io.phasegate.internal.coordinator.state.MemberRegistry;
 import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
@@ -12,34 +14,50 @@ import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The nodes of the cluster file. One that has never registered may be partitioned. */
+/**
+ * The nodes of the cluster file and of the placement. One that has never registered may be
+ * partitioned.
+ */
 public final class ConfiguredNodes {
-  private final List<NodeConfig> nodes;
+  private final Supplier<List<NodeConfig>> nodes;
+  private final List<String> coordinatorIds;
   private final List<NodeConfig> cacheNodes;
+  private final List<StoreKind> builtInStores;
 
-  public ConfiguredNodes(ClusterConfig cluster) {
+  public ConfiguredNodes(ClusterConfig cluster, KnownPlacement placement) {
     nodes =
-        Stream.concat(
-                cluster.coordinator().nodes().stream(),
-                cluster.stores().keySet().stream()
-                    .flatMap(kind -> listBuiltInNodes(cluster, kind).stream()))
-            .toList();
+        placement.deriveFromNodes(
+            entries ->
+                Stream.concat(
+                        cluster.coordinator().nodes().stream(),
+                        Placement.of(cluster, entries).listNodes().stream())
+                    .toList());
+    coordinatorIds = cluster.coordinator().nodes().stream().map(NodeConfig::id).toList();
     cacheNodes = listBuiltInNodes(cluster, StoreKind.CACHE);
+    builtInStores =
+        cluster.stores().keySet().stream()
+            .filter(kind -> !listBuiltInNodes(cluster, kind).isEmpty())
+            .toList();
+  }
+
+  public List<StoreKind> listBuiltInStores() {
+    return builtInStores;
   }
 
   public List<NodeConfig> getNodes() {
-    return nodes;
+    return nodes.get();
   }
 
   /** Returns the nodes that have neither registered nor been evicted. */
   public List<NodeConfig> listUnknownNodes(MemberRegistry members) {
-    return nodes.stream().filter(node -> !members.isNodeKnown(node.id())).toList();
+    return getNodes().stream().filter(node -> !members.isNodeKnown(node.id())).toList();
   }
 
   public List<String> selectNodeIds(EvictMembers command) {
-    return nodes.stream()
+    return getNodes().stream()
         .filter(
             node ->
                 node.id().equals(command.getInstance())
@@ -48,11 +66,18 @@ public final class ConfiguredNodes {
         .toList();
   }
 
+  /** Returns the selected nodes whose replicas a repair can rebuild on others. */
+  public List<String> selectStoreNodeIds(EvictMembers command) {
+    return selectNodeIds(command).stream()
+        .filter(nodeId -> !coordinatorIds.contains(nodeId))
+        .toList();
+  }
+
   /**
    * Throws INVALID_ARGUMENT if another node has the address: it would form a majority by itself.
    */
   public void checkAddressUnused(ReplaceCacheReplica replacement, CacheReplicaMap replicaMap) {
-    for (NodeConfig node : nodes) {
+    for (NodeConfig node : getNodes()) {
       if (!node.id().equals(replacement.getNodeId())
           && replicaMap
               .getReplacedAddressesOrDefault(node.id(), node.address().toString())

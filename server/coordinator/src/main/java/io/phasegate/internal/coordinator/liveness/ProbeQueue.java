@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -15,10 +16,14 @@ final class ProbeQueue {
   private record Probe(BooleanSupplier needed, Supplier<CompletableFuture<?>> task) {}
 
   private final Deque<Probe> waitingProbes = new ArrayDeque<>();
-  private final int maxRunningCount;
+  private final LongSupplier maxRunningCount;
   private int runningCount;
 
   ProbeQueue(int maxRunningCount) {
+    this(() -> maxRunningCount);
+  }
+
+  ProbeQueue(LongSupplier maxRunningCount) {
     this.maxRunningCount = maxRunningCount;
   }
 
@@ -32,7 +37,7 @@ final class ProbeQueue {
   }
 
   private void startProbes() {
-    while (runningCount < maxRunningCount && !waitingProbes.isEmpty()) {
+    while (runningCount < maxRunningCount.getAsLong() && !waitingProbes.isEmpty()) {
       Probe probe = waitingProbes.remove();
       if (probe.needed.getAsBoolean()) {
         runningCount++;

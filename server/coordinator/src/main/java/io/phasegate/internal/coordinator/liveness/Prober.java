@@ -21,6 +21,15 @@ public final class Prober {
   /** A probe, and the only connection on which its report is accepted. */
   private record Delegation(@Nullable Peer probeDelegate, long probeId) {}
 
+  /** The leader's files, and its connections to stores and operators. */
+  private static final int RESERVED_FILE_COUNT = 600;
+
+  /** The probe port's socket may still be closing when the other two ports are probed. */
+  private static final int SOCKETS_PER_PROBE = 3;
+
+  private static final int MIN_PROBE_COUNT = 8;
+
+  private final ProbeQueue socketQueue;
   private final LeaderTerm term;
   private final Transport transport;
 
@@ -28,12 +37,24 @@ public final class Prober {
   private final Map<Delegation, CompletableFuture<ProbeResult>> delegatedProbes = new HashMap<>();
   private long lastProbeId;
 
-  public Prober(LeaderTerm term, Transport transport, Duration timeout) {
+  public Prober(LeaderTerm term, Transport transport, Duration timeout, long maxOpenFileCount) {
+    this.socketQueue =
+        new ProbeQueue(
+            () ->
+                computeMaxProbeCount(
+                    maxOpenFileCount, term.getState().getMembers().getMembers().size()));
     this.term = term;
     this.transport = transport;
 
     this.timeout = timeout;
     this.lastProbeId = term.getState().getTermCount() << Integer.SIZE;
+  }
+
+  /** Returns how many probes leave a file descriptor for the connection of every member. */
+  static long computeMaxProbeCount(long maxOpenFileCount, int memberCount) {
+    return Math.max(
+        MIN_PROBE_COUNT,
+        (maxOpenFileCount - RESERVED_FILE_COUNT - memberCount) / SOCKETS_PER_PROBE);
   }
 
   /** Ignores {@code report} unless its probe was delegated to {@code sender}. */
@@ -56,6 +77,13 @@ public final class Prober {
   /** Completes on the loop. */
   public CompletableFuture<ProbeResult> probeDirectly(
       MemberIdentity target, Duration probeTimeout) {
+    CompletableFuture<ProbeResult> result = new CompletableFuture<>();
+    socketQueue.addProbe(
+        () -> true, () -> runProbe(target, probeTimeout).thenAccept(result::complete));
+    return result;
+  }
+
+  private CompletableFuture<ProbeResult> runProbe(MemberIdentity target, Duration probeTimeout) {
     return transport
         .probe(new Address(target.getHost(), target.getProbePort()), probeTimeout)
         .thenCompose(

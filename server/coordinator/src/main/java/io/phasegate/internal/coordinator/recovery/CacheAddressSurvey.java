@@ -1,12 +1,15 @@
 package io.phasegate.internal.coordinator.recovery;
 
 import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.StoreKind;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,15 +17,19 @@ import java.util.stream.IntStream;
 
 /**
  * Tells a built-in cache that has kept running, at the addresses of {@code cache replace}, from one
- * that a full restore has started at those of the cluster file. Only the first has a fence.
+ * that a full restore has started at those of the cluster file. Only the first has a fence. A node
+ * that uses other coordinators belongs to the original of a cluster that was restored elsewhere.
  */
 final class CacheAddressSurvey {
   private final CacheStore cache;
   private final List<NodeConfig> nodes;
+  private final List<String> coordinatorAddresses;
 
-  CacheAddressSurvey(CacheStore cache, List<NodeConfig> nodes) {
+  CacheAddressSurvey(CacheStore cache, ClusterConfig cluster) {
     this.cache = cache;
-    this.nodes = nodes;
+    this.nodes = cluster.getStore(StoreKind.CACHE).nodes();
+    this.coordinatorAddresses =
+        cluster.coordinator().nodes().stream().map(node -> node.address().toString()).toList();
   }
 
   /**
@@ -73,12 +80,16 @@ final class CacheAddressSurvey {
   private CompletableFuture<Optional<FleetState>> readFence(
       Address address, FleetState knownState) {
     return cache
-        .probeFence(address)
+        .probeNode(address)
         .thenApply(
-            fence -> {
-              ClusterIdentities.checkStore(fence, knownState.getCluster().getId());
-              return fence;
+            state -> {
+              ClusterIdentities.checkStore(state.getFence(), knownState.getCluster().getId());
+              return Optional.of(state.getFence())
+                  .filter(
+                      unused ->
+                          !Collections.disjoint(
+                              state.getCoordinatorAddressesList(), coordinatorAddresses));
             })
-        .handle((fence, error) -> Optional.ofNullable(fence));
+        .exceptionally(error -> Optional.empty());
   }
 }

@@ -1,7 +1,7 @@
 package io.phasegate.internal.coordinator.recovery;
 
 import io.phasegate.core.PhasegateException;
-import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
@@ -145,7 +145,7 @@ public final class FenceSurvey {
    * @param isFullRestore whether the cache may have restarted at the addresses of the cluster file
    */
   public static CompletableFuture<Result> readHighestFence(
-      Stores stores, List<NodeConfig> cacheNodes, FleetState ownState, boolean isFullRestore) {
+      Stores stores, ClusterConfig cluster, FleetState ownState, boolean isFullRestore) {
     CompletableFuture<FleetState> highest = CompletableFuture.completedFuture(ownState);
     for (StoreKind kind : stores.getAll().keySet()) {
       if (kind != StoreKind.CACHE) {
@@ -155,13 +155,13 @@ public final class FenceSurvey {
     // The cache is last, because an earlier store's fence has the addresses of its replicas.
     return stores.getAll().containsKey(StoreKind.CACHE)
         ? highest.thenCompose(
-            known -> readCacheFences(stores.getCache(), cacheNodes, known, isFullRestore))
+            known -> readCacheFences(stores.getCache(), cluster, known, isFullRestore))
         : highest.thenApply(known -> new Result(known, /* usesFileAddresses= */ false));
   }
 
   private static CompletableFuture<Result> readCacheFences(
-      CacheStore cache, List<NodeConfig> cacheNodes, FleetState knownState, boolean isFullRestore) {
-    return new CacheAddressSurvey(cache, cacheNodes)
+      CacheStore cache, ClusterConfig cluster, FleetState knownState, boolean isFullRestore) {
+    return new CacheAddressSurvey(cache, cluster)
         .findRunningMap(knownState)
         .thenCompose(
             runningMap -> {

@@ -14,7 +14,34 @@ public final class MemberWitness {
 
   private static final long MAX_WITNESSED_GENERATION = 16_384;
 
+  /** Half of the term counts that fit in a link check's ID. */
+  private static final long MAX_WITNESSED_TERM_COUNT = 1L << 22;
+
   private MemberWitness() {}
+
+  /**
+   * Throws unless {@code lostTermCount} is 0, and then continues above it. Two restores of one
+   * backup have the same term counts, and a member that outlives both would ignore the rounds and
+   * link checks of the second. Call it on the coordinator's loop.
+   *
+   * @param termRestarter begins the next term of this leader
+   */
+  public static void checkTermCount(
+      LeaderTerm term, long clusterId, long lostTermCount, Runnable termRestarter) {
+    if (lostTermCount == 0
+        || clusterId != term.getState().getSteps().getCommittedState().getCluster().getId()) {
+      return;
+    }
+    String description =
+        "the process has a round or link check of termCount=%d, which the coordinator has lost"
+            .formatted(lostTermCount);
+    if (lostTermCount > MAX_WITNESSED_TERM_COUNT) {
+      throw new PhasegateException(ErrorCode.NOT_ADMITTED, description + "; restart the process");
+    }
+    term.appendCommand(LogCommand.newBuilder().setWitnessedTermCount(lostTermCount))
+        .thenRunAsync(termRestarter, term);
+    throw new PhasegateException(ErrorCode.UNAVAILABLE, description);
+  }
 
   /**
    * Throws if a member of this cluster has an epoch that is not committed, and then starts a

@@ -2,6 +2,7 @@ package io.phasegate.internal.coordinator.recovery;
 
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.WritePosition;
 import java.time.Duration;
 import java.util.Map;
@@ -41,6 +42,11 @@ final class WritePositions {
    */
   boolean hasLostWrites(String shardKey, WritePosition current) {
     WritePosition earlier = getPosition(shardKey);
+    if (Generations.getSequenceGeneration(current.getSequence())
+        > Generations.getSequenceGeneration(earlier.getSequence())) {
+      // A recovery that a restored coordinator has forgotten covers any loss.
+      return false;
+    }
     boolean hasOtherWriter =
         earlier.getWriterId() != 0 && earlier.getWriterId() != current.getWriterId();
     return (hasOtherWriter ? current.getWriterStartSequence() : current.getSequence())

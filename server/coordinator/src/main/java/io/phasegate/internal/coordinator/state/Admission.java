@@ -3,6 +3,7 @@ package io.phasegate.internal.coordinator.state;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.internal.protocol.ServiceBuild;
@@ -64,7 +65,19 @@ public final class Admission {
                         capability -> SqlTableRules.findUnreadyVersion(state, capability).stream())
                     .findFirst())
         .or(() -> ConverterRules.findChainConflict(build, state, members, versions, encoding))
+        .or(
+            () ->
+                encoding.isBeforeRelease4()
+                    ? Optional.empty()
+                    : new DeclarationRules(members, versions).findMissingDeclaration(build, state))
         .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason));
+  }
+
+  /** An operator's description of a build may lack its range, which only a registration needs. */
+  public Optional<PhasegateException> findClusterVersionRefusal(ServiceBuild build) {
+    return build.hasClusterVersions()
+        ? ClusterVersions.findRefusal(steps.getCommittedState(), build.getClusterVersions())
+        : Optional.empty();
   }
 
   void registerMember(RegisterRequest request, long timeMillis) {
@@ -84,6 +97,11 @@ public final class Admission {
     }
     members.checkCapacity(build);
     registerDefinitions(request, timeMillis);
+    if (!encoding.isBeforeRelease4()) {
+      members
+          .getSqlServices()
+          .recordRegistration(identity.getService(), request.getHasDataSource());
+    }
     if (existingMember.isEmpty()) {
       cancelUnsupportedProposal(build);
       reserveVersions(build);
@@ -104,8 +122,14 @@ public final class Admission {
                         || SqlTableRules.findConflict(state, capability).isPresent())
             .toList();
     Optional<PhasegateException> refusal =
-        findRefusal(
-            build.toBuilder().clearCapabilities().addAllCapabilities(checkedCapabilities).build());
+        findClusterVersionRefusal(build)
+            .or(
+                () ->
+                    findRefusal(
+                        build.toBuilder()
+                            .clearCapabilities()
+                            .addAllCapabilities(checkedCapabilities)
+                            .build()));
     if (refusal.isPresent()) {
       throw refusal.get();
     }
@@ -181,11 +205,16 @@ public final class Admission {
   }
 
   private void reserveVersions(ServiceBuild build) {
-    for (FormatCapability capability : build.getCapabilitiesList()) {
-      capability
-          .getVersionsList()
-          .forEach(layout -> versions.reserveVersion(capability.getFormat(), layout));
+    build.getCapabilitiesList().forEach(this::reserveVersions);
+  }
+
+  private void reserveVersions(FormatCapability capability) {
+    if (!encoding.isBeforeRelease4()) {
+      new DeclarationRules(members, versions).recordReleasedChanges(capability);
     }
+    capability
+        .getVersionsList()
+        .forEach(layout -> versions.reserveVersion(capability.getFormat(), layout));
   }
 
   private void registerDefinitions(RegisterRequest request, long timeMillis) {
@@ -245,7 +274,7 @@ public final class Admission {
   private void registerVersions(FleetState.Builder state, FormatCapability capability) {
     if (capability.getIdentityScheme() != 0) {
       String format = capability.getFormat();
-      capability.getVersionsList().forEach(layout -> versions.reserveVersion(format, layout));
+      reserveVersions(capability);
       state.putFormats(
           format,
           ConverterRules.registerVersions(

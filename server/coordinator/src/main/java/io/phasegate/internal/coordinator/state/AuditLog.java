@@ -48,6 +48,7 @@ public final class AuditLog {
     String format =
         switch (command.getActionCase()) {
           case CONFIGURE_JOB -> command.getConfigureJob().getFormat();
+          case DECLARE_UNUSED_TABLE -> command.getDeclareUnusedTable().getTable();
           case REMOVE_FORMAT -> command.getRemoveFormat();
           case REMOVE_QUEUE -> command.getRemoveQueue().getFormat();
           case REMOVE_CACHE_BINDING -> command.getRemoveCacheBinding().getFormat();

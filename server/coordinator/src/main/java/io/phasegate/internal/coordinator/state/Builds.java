@@ -47,10 +47,14 @@ public final class Builds {
   }
 
   static ServiceBuild createBuild(MemberIdentity identity, List<FormatCapability> capabilities) {
-    return ServiceBuild.newBuilder()
-        .setService(identity.getService())
-        .setBuild(identity.getBuild())
-        .addAllCapabilities(capabilities)
+    ServiceBuild.Builder build =
+        ServiceBuild.newBuilder()
+            .setService(identity.getService())
+            .setBuild(identity.getBuild())
+            .addAllCapabilities(capabilities);
+    return (identity.hasClusterVersions()
+            ? build.setClusterVersions(identity.getClusterVersions())
+            : build)
         .build();
   }
 }

@@ -279,7 +279,19 @@ final class ChangeCommands {
         command.getFormat(),
         change -> !command.getOnlyHalt() || change.getHaltCause() != HaltCause.NOT_HALTED,
         "resumed",
-        change -> change.toBuilder().clearPauseReason().clearHaltCause());
+        change ->
+            (command.getOnlyHalt() ? change.toBuilder() : acceptPauseReason(change))
+                .clearPauseReason()
+                .clearHaltCause());
+  }
+
+  /** An operator's own pause hides the pending reasons, so its end accepts none of them. */
+  private static Change.Builder acceptPauseReason(Change change) {
+    String reason = change.getPauseReason();
+    return change.getPendingPauseReasonsList().contains(reason)
+            && !change.getAcceptedPauseReasonsList().contains(reason)
+        ? change.toBuilder().addAcceptedPauseReasons(reason)
+        : change.toBuilder();
   }
 
   AdminResult.Builder throttleChange(ThrottleChange command) {
@@ -340,12 +352,7 @@ final class ChangeCommands {
       Phase phase = isExpanded(change) ? Phase.ROLLING_BACK : Phase.ROLLED_BACK;
       steps.abandonOperations(change);
       changes.putChange(
-          change.toBuilder()
-              .clearHolds()
-              .clearPauseReason()
-              .clearHaltCause()
-              .clearMaxRecordsPerSecond()
-              .build());
+          change.toBuilder().clearHolds().clearPauseReason().clearHaltCause().build());
       changes.setPhase(change.getId(), phase, timeMillis);
     }
     // The step runs even if the write version stays: it raises the fence that the count needs,

@@ -8,24 +8,37 @@ import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.FleetState;
 import java.util.List;
 
-/** Keeps the cluster's ID and layout in the fleet state, which carries them to every store. */
+/**
+ * Keeps the cluster's ID, layout and first version in the fleet state, which carries them to every
+ * store.
+ */
 record ClusterBinding(LogEncoding encoding, FleetStepProgress steps, AuditLog auditLog) {
   /**
    * Commits the ID of {@code proposed} if the cluster has none, and its layout if that hides no
    * durable data. A node starts with another layout only after {@code cluster reconfigure}.
+   *
+   * @param initialVersion the leader's highest cluster version. A cluster without one is new, or
+   *     was stopped for its upgrade from a release that cannot return, so it needs no finalization.
    */
-  void bindCluster(ClusterIdentity proposed, long timeMillis) {
+  void bindCluster(ClusterIdentity proposed, int initialVersion, long timeMillis) {
+    FleetState.Builder state = steps.getCommittedState().toBuilder();
+    if (state.getClusterVersion() == 0) {
+      state.setClusterVersion(initialVersion);
+    }
     ClusterIdentity current = steps.getCommittedState().getCluster();
     ClusterIdentity next =
         current.getId() == 0 ? proposed : proposed.toBuilder().setId(current.getId()).build();
     boolean isCorrectable = !encoding.isLegacy() && steps.isLayoutProvisional();
+    if (!isCorrectable
+        && ClusterLayouts.findForbiddenChange(current.getLayoutMap(), next.getLayoutMap())
+            .isPresent()) {
+      next = current;
+    }
     if (next.equals(current)
-        || (!isCorrectable
-            && ClusterLayouts.findForbiddenChange(current.getLayoutMap(), next.getLayoutMap())
-                .isPresent())) {
+        && state.getClusterVersion() == steps.getCommittedState().getClusterVersion()) {
       return;
     }
-    FleetState.Builder state = steps.getCommittedState().toBuilder().setCluster(next);
+    state.setCluster(next);
     if (ClusterLayouts.isCacheChanged(current.getLayoutMap(), next.getLayoutMap())
         || (!current.getCacheServersDigest().isEmpty()
             && !current.getCacheServersDigest().equals(next.getCacheServersDigest()))) {
@@ -33,6 +46,7 @@ record ClusterBinding(LogEncoding encoding, FleetStepProgress steps, AuditLog au
       state
           .getCacheReplicaMapBuilder()
           .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
+      state.getCacheReplicaMapBuilder().clearPrimaryGrants();
       if (!encoding.isLegacy()) {
         CacheReplicaMap.Builder replicaMap = state.getCacheReplicaMapBuilder();
         for (String nodeId : replicaMap.getReplacedAddressesMap().keySet()) {

@@ -8,9 +8,12 @@ import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.BackfillCommand;
+import io.phasegate.internal.protocol.ClusterVersion;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.MemberStatus.Verdict;
 import io.phasegate.internal.protocol.ResumeChange;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.MemberIdentity;
@@ -28,8 +31,11 @@ import java.util.TreeMap;
  * leader collects them again.
  */
 public final class CoordinatorState {
-  /** The version of log commands and snapshots. */
-  public static final int ENCODING_VERSION = 2;
+  /**
+   * The version of log commands and snapshots. It no longer rises: a later change is a {@link
+   * ClusterVersion} of the committed state.
+   */
+  public static final int ENCODING_VERSION = 3;
 
   /** Assumed to exceed the leader changes of a generation that a recovery can lose. */
   private static final long LOST_TERMS_PER_GENERATION = 4096;
@@ -48,9 +54,12 @@ public final class CoordinatorState {
   private final ChangeCommands changeCommands;
   private final FleetCommands fleetCommands;
   private final Releases releases;
+  private final PlacementRegistry placement;
+  private final ClusterUpgrade upgrade;
   private final BackfillState backfill = new BackfillState();
   private final RecoveryCommands recoveryCommands;
   private final Map<String, WritePosition> writePositions = new TreeMap<>();
+  private final Map<String, Long> standbyDepartureCounts = new TreeMap<>();
   private long termCount;
   private int recoveryId;
   private boolean behindStores;
@@ -73,6 +82,7 @@ public final class CoordinatorState {
     behindStores = snapshot.getBehindStores();
     witnessedEpoch = snapshot.getWitnessedEpoch();
     writePositions.putAll(snapshot.getWritePositionsMap());
+    standbyDepartureCounts.putAll(snapshot.getStandbyDepartureCountsMap());
     steps = new FleetStepProgress(snapshot.getSteps());
     members = new MemberRegistry(snapshot.getMembers());
     versions = new VersionRegistry(snapshot.getVersionsList());
@@ -80,14 +90,17 @@ public final class CoordinatorState {
     changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
     recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
     contractDelays = new ContractDelays(snapshot);
+    upgrade = new ClusterUpgrade(snapshot.getUpgrade(), steps, members, changes, auditLog);
     planner =
-        new FleetStepPlanner(encoding, contractDelays, steps, members, versions, changes, backfill);
+        new FleetStepPlanner(
+            encoding, contractDelays, steps, members, versions, changes, backfill, upgrade);
     admission = new Admission(encoding, steps, members, versions, changes, auditLog);
     transitions = new FleetStepTransitions(encoding, steps, versions, changes, planner);
     changeCommands = new ChangeCommands(encoding, steps, members, changes, transitions);
     fleetCommands = new FleetCommands(steps, members, transitions);
     releases = new Releases(encoding, steps, members, changes, admission, changeCommands, planner);
     recoveryCommands = new RecoveryCommands(encoding, steps, versions, changes, auditLog);
+    placement = new PlacementRegistry(snapshot, members, auditLog);
     backfill.restore(snapshot.getBackfill());
   }
 
@@ -97,6 +110,14 @@ public final class CoordinatorState {
 
   public MemberRegistry getMembers() {
     return members;
+  }
+
+  public PlacementRegistry getPlacement() {
+    return placement;
+  }
+
+  public ClusterUpgrade getUpgrade() {
+    return upgrade;
   }
 
   public VersionRegistry getVersions() {
@@ -151,6 +172,11 @@ public final class CoordinatorState {
     return writePositions.getOrDefault(shardKey, WritePosition.getDefaultInstance());
   }
 
+  /** Returns the highest logged {@code standby_departure_count} of a shard, or 0. */
+  public long getStandbyDepartureCount(String shardKey) {
+    return standbyDepartureCounts.getOrDefault(shardKey, 0L);
+  }
+
   /** Returns a number that rises each time that a leader begins to serve. */
   public long getTermCount() {
     return termCount;
@@ -180,6 +206,8 @@ public final class CoordinatorState {
     long timeMillis = command.getTimeMillis();
     Map<Long, List<VersionLayout>> earlierConverters = releases.getAgreedConverters();
     List<MemberIdentity> earlierHeardProcesses = members.listHeardApplications();
+    List<ServiceBuild> earlierBuilds =
+        command.getAdmin().hasApply() ? members.streamBuilds().toList() : List.of();
     AdminResult result = AdminResult.getDefaultInstance();
     switch (command.getActionCase()) {
       case BEGIN_TERM -> {
@@ -188,12 +216,19 @@ public final class CoordinatorState {
         contractDelays.beginTerm(command);
         if (command.hasCluster()) {
           new ClusterBinding(encoding, steps, auditLog)
-              .bindCluster(command.getCluster(), timeMillis);
+              .bindCluster(command.getCluster(), command.getInitialClusterVersion(), timeMillis);
         }
         admission.commitInitialState();
       }
       case REGISTER -> {
-        admission.registerMember(command.getRegister(), timeMillis);
+        ClusterVersions.checkSupported(
+            steps.getCommittedState(), command.getRegister().getIdentity().getClusterVersions());
+        if (command.getRegister().getKind() == MemberKind.NODE) {
+          placement.admitNode(command.getRegister().getIdentity().getInstance());
+        }
+        admission.registerMember(
+            RegistrationReferences.decodeRequest(members, command), timeMillis);
+        upgrade.recordRegistration(command.getRegister());
         startCountInTerm += command.getRegister().getKind() == MemberKind.NODE ? 1 : 0;
       }
       case IMPORT_PROCESS -> admission.importProcess(command.getImportProcess());
@@ -201,7 +236,7 @@ public final class CoordinatorState {
       case EVICT -> evictMember(command.getEvict(), timeMillis);
       case SEALED_CACHE_EPOCH -> transitions.completeSeal(command.getSealedCacheEpoch());
       case HEARD_PROCESS -> members.recordHeardProcess(command.getHeardProcess());
-      case RESTORED_SERVER_ID -> members.restoreServer(command.getRestoredServerId());
+      case RESTORED_SERVER_ID -> members.markNodeUnknown(command.getRestoredServerId());
       case CONTRACT_DELAY_PROGRESS ->
           contractDelays.recordProgress(command.getContractDelayProgress());
       case PROPOSE -> startCountInTerm++;
@@ -228,9 +263,7 @@ public final class CoordinatorState {
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
       case NEW_GENERATION -> {
         recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
-        if (!encoding.isLegacy()) {
-          backfill.restartAllChecks();
-        }
+        restartScans(command.getNewGeneration().getIncludesTableShard());
       }
       case OBSERVED_FENCE_EPOCH -> {
         behindStores |= command.getObservedFenceEpoch() > steps.getCommittedEpoch();
@@ -240,6 +273,16 @@ public final class CoordinatorState {
         }
         writePositions.putAll(command.getWritePositionsMap());
       }
+      case WITNESSED_TERM_COUNT -> termCount = Math.max(termCount, command.getWitnessedTermCount());
+      case STANDBY_DEPARTURE ->
+          standbyDepartureCounts.merge(
+              command.getStandbyDeparture().getShardKey(),
+              command.getStandbyDeparture().getHeartbeatCount(),
+              Math::max);
+      case PLACEMENT -> placement.applyChange(command.getPlacement(), timeMillis);
+      case GRANT_CHANGE ->
+          new GrantCommands(steps, auditLog).changeGrant(command.getGrantChange(), timeMillis);
+      case SPARE_OFFER -> upgrade.recordSpare(command.getSpareOffer());
       case RECOVERY -> recoverState(command.getRecovery(), timeMillis);
       case ADMIN -> result = applyAdminCommand(command);
       case ACTION_NOT_SET ->
@@ -247,19 +290,21 @@ public final class CoordinatorState {
     }
     releases.updateWindows(earlierConverters);
     releases.restartChecksAfterDeparture(earlierHeardProcesses);
+    upgrade.update(earlierBuilds, timeMillis);
     transitions.proposeReadyStep(timeMillis);
     return result;
   }
 
   public CoordinatorSnapshot toSnapshot() {
     return contractDelays
-        .addTo(CoordinatorSnapshot.newBuilder())
+        .addTo(placement.addTo(CoordinatorSnapshot.newBuilder()))
         .setEncodingVersion(encoding.getVersion())
         .setTermCount(termCount)
         .setRecoveryId(recoveryId)
         .setBehindStores(behindStores)
         .setWitnessedEpoch(witnessedEpoch)
         .putAllWritePositions(writePositions)
+        .putAllStandbyDepartureCounts(standbyDepartureCounts)
         .setSteps(steps.toSnapshot())
         .setMembers(members.toSnapshot())
         .addAllVersions(versions.getRecords())
@@ -267,6 +312,7 @@ public final class CoordinatorState {
         .addAllAuditEntries(auditLog.getEntries())
         .addAllRecentRequestIds(recentRequestIds.toList())
         .setBackfill(backfill.toSnapshot())
+        .setUpgrade(upgrade.toSnapshot())
         .build();
   }
 
@@ -277,8 +323,9 @@ public final class CoordinatorState {
     termCount +=
         LOST_TERMS_PER_GENERATION
             * (Generations.getGeneration(steps.getCommittedEpoch()) - previousGeneration);
+    // A recovery of the table may be among the lost commands.
+    restartScans(/* hasLostRows= */ true);
     if (!encoding.isLegacy()) {
-      backfill.restartAllChecks();
       // Like the changes, because a `job pause` may be among the lost commands.
       for (RecordPass job : backfill.pauseRecoveredJobs()) {
         auditLog.appendEntry(
@@ -288,9 +335,22 @@ public final class CoordinatorState {
                 .formatted(job.getName(), job.getFormat()));
       }
     }
+    placement.recordRecovery(timeMillis);
+    // Its withdrawal may be among the lost commands.
+    upgrade.withdrawRequest("the coordinator was recovered from older state", timeMillis);
     recoveryId = recovery.getRecoveryId();
     behindStores = false;
     witnessedEpoch = 0;
+  }
+
+  /** Discards the progress that no count verifies, because it may rest on lost state. */
+  private void restartScans(boolean hasLostRows) {
+    if (!encoding.isLegacy()) {
+      backfill.restartAllChecks();
+    }
+    if (hasLostRows && !encoding.isBeforeRelease4()) {
+      backfill.restartAllJobs();
+    }
   }
 
   private void applyBackfillCommand(BackfillCommand command, long timeMillis) {
@@ -389,9 +449,18 @@ public final class CoordinatorState {
           case PAUSE -> changeCommands.pauseChange(command.getPause());
           case RESUME -> resumeFormat(command.getResume());
           case THROTTLE -> changeCommands.throttleChange(command.getThrottle());
-          case EVICT ->
-              fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());
+          case EVICT -> {
+            AdminResult.Builder evicted =
+                fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());
+            upgrade.forgetNodes(command.getEvict(), logCommand.getEvictedNodeIdsList(), evicted);
+            yield placement.recordEvictions(logCommand.getTerminatedNodeIdsList(), evicted);
+          }
+          case ADD_NODES, DRAIN_NODES ->
+              placement.placeNodes(logCommand.getPlacedNodes(), timeMillis);
+          case FINALIZE_UPGRADE -> upgrade.requestFinalization();
           case RETIRE_SERVICE -> fleetCommands.retireService(command.getRetireService(), encoding);
+          case DECLARE_UNUSED_TABLE ->
+              fleetCommands.declareUnusedTable(command.getDeclareUnusedTable());
           case RECORD_BUILD -> {
             AdminResult.Builder recorded =
                 logCommand.getKeepsRecordedBuild()
@@ -402,6 +471,8 @@ public final class CoordinatorState {
             }
             yield recorded;
           }
+          case RECORD_READER ->
+              members.getReaders().recordReader(command.getRecordReader(), steps, changes);
           case REMOVE_FORMAT ->
               FormatRemoval.removeFormat(
                   this, command.getRemoveFormat(), logCommand.getFencesRemovedFormat());
@@ -416,6 +487,8 @@ public final class CoordinatorState {
               BindingRemoval.disableBinding(steps, command.getRemoveCacheBinding(), encoding);
           case RECORD_STORE_ACTION ->
               AdminResults.createChanged(command.getRecordStoreAction().getDescription());
+          case FINISH_RESTORE ->
+              AdminResults.createChanged("finished the restore; the restored shards resume");
           case REPLACE_CACHE_REPLICA ->
               fleetCommands.replaceCacheReplica(command.getReplaceCacheReplica());
           case ACTION_NOT_SET ->

@@ -6,6 +6,7 @@ import static io.phasegate.internal.coordinator.state.AdminResults.createUnchang
 
 import io.phasegate.core.config.Address;
 import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.protocol.DeclareUnusedTable;
 import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.internal.protocol.RetireService;
@@ -68,6 +69,26 @@ final class FleetCommands {
         : createUnchanged("service=" + service + " has no remembered build");
   }
 
+  AdminResult.Builder declareUnusedTable(DeclareUnusedTable command) {
+    String table = command.getTable();
+    SqlServices services = members.getSqlServices();
+    if (!steps.isSqlTable(table)) {
+      throw createRefusal("table=" + table + " is not a SqlTable of any build");
+    }
+    if (!services.listServices().containsAll(command.getServicesList())) {
+      throw createRefusal(
+          "services=%s are not all among those that can have a DataSource, which are services=%s"
+              .formatted(command.getServicesList(), services.listServices()));
+    }
+    boolean changed = false;
+    for (String service : command.getServicesList()) {
+      changed |= services.addUnusedTable(service, table);
+    }
+    return createUnchanged(
+            "services=%s do not use table=%s".formatted(command.getServicesList(), table))
+        .setChanged(changed);
+  }
+
   AdminResult.Builder recordBuild(ServiceBuild build) {
     members.checkCapacity(build);
     return createUnchanged(
@@ -108,6 +129,7 @@ final class FleetCommands {
     removeMembers(
         member ->
             member.isNode()
+                && !command.getKeepsMembers()
                 && member.identity().getInstance().equals(command.getNodeId())
                 && !member.identity().getHost().equals(newHost));
     transitions.sealReplicaMap(command);

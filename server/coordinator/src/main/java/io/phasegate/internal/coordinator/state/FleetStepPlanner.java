@@ -28,6 +28,7 @@ public final class FleetStepPlanner {
   private final ChangeRegistry changes;
   private final ContractDelays contractDelays;
   private final BackfillState backfill;
+  private final ClusterUpgrade upgrade;
 
   FleetStepPlanner(
       LogEncoding encoding,
@@ -36,7 +37,9 @@ public final class FleetStepPlanner {
       MemberRegistry members,
       VersionRegistry versions,
       ChangeRegistry changes,
-      BackfillState backfill) {
+      BackfillState backfill,
+      ClusterUpgrade upgrade) {
+    this.upgrade = upgrade;
     this.backfill = backfill;
     this.encoding = encoding;
     this.steps = steps;
@@ -48,8 +51,10 @@ public final class FleetStepPlanner {
 
   /** Returns the next step: at most one operation for each format, and none for a blocked one. */
   public List<Operation> planStep(long nowMillis) {
-    return changes.listChangingFormats().stream()
-        .flatMap(format -> planFormat(format, nowMillis).stream())
+    return Stream.concat(
+            changes.listChangingFormats().stream()
+                .flatMap(format -> planFormat(format, nowMillis).stream()),
+            upgrade.planFinalization().stream())
         .toList();
   }
 
@@ -237,10 +242,7 @@ public final class FleetStepPlanner {
         && countBlockingRecords(change) == 0
         && !hasUncheckedFailure(change)
         && !isCheckRunning(change)
-        && members
-            .streamBuilds(change.getFormat())
-            .noneMatch(
-                build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
+        && !members.hasOldService(change)
         && findTargetLayout(change).isPresent()
         && ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
   }
@@ -274,6 +276,8 @@ public final class FleetStepPlanner {
 
   private Optional<Operation> planSwitch(Change change) {
     if (change.getHoldsList().contains(Hold.BEFORE_SWITCH)
+        || (!steps.isSqlTable(change.getFormat())
+            && !members.getReaders().listOldReaders(change).isEmpty())
         || steps.getFormatState(change.getFormat()).getWriteVersion() != change.getFromVersion()
         || !ConverterRules.findDisagreeingBuilds(members, change).isEmpty()) {
       return Optional.empty();
@@ -290,11 +294,7 @@ public final class FleetStepPlanner {
         && (!change.getPauseReason().isEmpty()
             || change.getRevertWindow().getElapsedMillis()
                 < change.getRevertWindow().getDurationMillis()
-            || members
-                .streamBuilds(change.getFormat())
-                .anyMatch(
-                    build ->
-                        Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion())))) {
+            || members.hasOldService(change))) {
       return false;
     }
     return !change.getHoldsList().contains(Hold.BEFORE_CONTRACT)

@@ -46,15 +46,16 @@ final class FleetStepTransitions {
 
   /**
    * Proposes the switch of an incomplete expand, so that members confirm the one while they adopt
-   * the other. It commits only after the expand is complete. A seal or a contract, which cannot be
-   * undone, is left to a later step.
+   * the other. It commits only after the expand is complete. A seal, a contract or a finalization,
+   * which cannot be undone, is left to a later step.
    */
   void proposeOverlappingStep(long timeMillis) {
     List<Operation> operations =
         planner.planStep(timeMillis).stream()
             .filter(
                 operation ->
-                    operation.getKind() != Operation.Kind.SEAL
+                    Operations.hasChange(operation)
+                        && operation.getKind() != Operation.Kind.SEAL
                         && operation.getKind() != Operation.Kind.CONTRACT)
             .toList();
     if (steps.findProposal().isEmpty()
@@ -79,7 +80,9 @@ final class FleetStepTransitions {
     FleetState previousState = steps.getCommittedState();
     steps.commitProposal(proposal);
     for (Operation operation : proposal.getOperationsList()) {
-      recordCommit(operation, previousState, timeMillis);
+      if (Operations.hasChange(operation)) {
+        recordCommit(operation, previousState, timeMillis);
+      }
     }
   }
 

@@ -44,7 +44,7 @@ public final class FormatRemoval {
     Stream<String> builds =
         state
             .getMembers()
-            .streamBuilds()
+            .streamBuildsAndReaders()
             .filter(build -> !Builds.listLayouts(build, format).isEmpty())
             .map(
                 build ->

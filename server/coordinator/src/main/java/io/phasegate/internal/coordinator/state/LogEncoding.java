@@ -28,4 +28,9 @@ final class LogEncoding {
   boolean isLegacy() {
     return version == 1;
   }
+
+  /** Returns whether release 0.3 or an earlier one logged the command. */
+  boolean isBeforeRelease4() {
+    return version <= 2;
+  }
 }

@@ -2,6 +2,7 @@ package io.phasegate.internal.coordinator.state;
 
 import io.phasegate.internal.coordinator.log.MembersSnapshot;
 import io.phasegate.internal.membership.ReservedServices;
+import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.ServiceBuild;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,10 +45,14 @@ public final class MemberRegistry {
   private final Set<String> pausedNodeIds;
   private final RecentIds deregisteredIds;
   private final NonMembers nonMembers;
+  private final SqlServices sqlServices;
+  private final Readers readers;
   private MembershipListener listener = MembershipListener.NONE;
 
   MemberRegistry(MembersSnapshot snapshot) {
     nonMembers = new NonMembers(snapshot);
+    readers = new Readers(snapshot.getReadersList());
+    sqlServices = new SqlServices(snapshot, this::streamApplicationServices);
     pausedNodeIds = new LinkedHashSet<>(snapshot.getPausedNodeIdsList());
     knownNodeIds = new LinkedHashSet<>(snapshot.getKnownNodeIdsList());
     deregisteredIds = new RecentIds(snapshot.getDeregisteredSessionIdsList());
@@ -74,8 +80,33 @@ public final class MemberRegistry {
     return Collections.unmodifiableCollection(members.values());
   }
 
+  public Collection<Member> getNodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
   public NonMembers getNonMembers() {
     return nonMembers;
+  }
+
+  public Readers getReaders() {
+    return readers;
+  }
+
+  /** Returns whether a build or a reader lacks the target version of {@code change}. */
+  boolean hasOldService(Change change) {
+    return !readers.listOldReaders(change).isEmpty()
+        || streamBuilds(change.getFormat())
+            .anyMatch(
+                build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()));
+  }
+
+  /** Returns {@link #streamBuilds()}, then the readers. */
+  public Stream<ServiceBuild> streamBuildsAndReaders() {
+    return Stream.concat(streamBuilds(), readers.getReaders().stream());
+  }
+
+  public SqlServices getSqlServices() {
+    return sqlServices;
   }
 
   /** Returns the application processes that a store has heard although they are not members. */
@@ -95,6 +126,11 @@ public final class MemberRegistry {
 
   public int countMembers(ServiceBuild build) {
     return sessionIdsByBuild.getOrDefault(build, Set.of()).size();
+  }
+
+  /** Returns the session ID of one member of {@code build}. */
+  Optional<Long> findSessionId(ServiceBuild build) {
+    return sessionIdsByBuild.getOrDefault(build, Set.of()).stream().findFirst();
   }
 
   public List<Member> listMembers(ServiceBuild build) {
@@ -126,6 +162,21 @@ public final class MemberRegistry {
   /** Returns the running builds, then the remembered ones. */
   public Stream<ServiceBuild> streamBuilds() {
     return Stream.concat(getRunningBuilds().stream(), getRememberedBuilds().stream());
+  }
+
+  /** Returns a new set of the services of the registered nodes. */
+  Set<String> getNodeServices() {
+    Set<String> services = new HashSet<>();
+    nodes.values().forEach(node -> services.add(node.identity().getService()));
+    return services;
+  }
+
+  private Stream<String> streamApplicationServices() {
+    Set<String> excluded = getNodeServices();
+    excluded.add(ReservedServices.WORKER);
+    return streamBuilds()
+        .map(ServiceBuild::getService)
+        .filter(service -> !excluded.contains(service));
   }
 
   /** Returns those of {@link #streamBuilds()} that use {@code format}, in the same order. */
@@ -202,9 +253,9 @@ public final class MemberRegistry {
     }
   }
 
-  /** Ends the exclusion of an external server, which never registers. */
-  void restoreServer(String serverId) {
-    knownNodeIds.remove(serverId);
+  /** Ends the exclusion of a drained node, or of an external server, which never registers. */
+  void markNodeUnknown(String nodeId) {
+    knownNodeIds.remove(nodeId);
   }
 
   void removeMember(Member member) {
@@ -239,11 +290,13 @@ public final class MemberRegistry {
         || (lastBuild != null && !lastBuild.equals(build));
   }
 
-  /** Returns whether {@code service} had a remembered build. */
+  /** Returns whether {@code service} had a remembered build or a DataSource, or was a reader. */
   boolean forgetService(String service) {
     buildsByFormat.clear();
     boolean wasRecorded = recordedBuilds.remove(service) != null;
-    return rememberedBuilds.remove(service) != null || wasRecorded;
+    boolean hadDataSource = sqlServices.removeService(service);
+    boolean wasReader = readers.removeReader(service);
+    return rememberedBuilds.remove(service) != null || wasRecorded || hadDataSource || wasReader;
   }
 
   /** Returns whether the node was unknown. */
@@ -266,11 +319,13 @@ public final class MemberRegistry {
         MembersSnapshot.newBuilder()
             .addAllRememberedBuilds(rememberedBuilds.values())
             .addAllRecordedBuilds(recordedBuilds.values())
+            .addAllReaders(readers.getReaders())
             .addAllKnownNodeIds(knownNodeIds)
             .addAllPausedNodeIds(pausedNodeIds)
             .addAllEvictedSessions(nonMembers.getEvictedSessions().values())
             .addAllHeardProcesses(nonMembers.getHeardProcesses().values())
             .addAllDeregisteredSessionIds(deregisteredIds.toList());
+    sqlServices.addToSnapshot(snapshot);
     Map<ServiceBuild, Integer> buildIndexes = new LinkedHashMap<>();
     for (Member member : members.values()) {
       int nextIndex = buildIndexes.size();

@@ -16,9 +16,14 @@ public final class Operations {
   /** Returns whether {@code operation} needs confirmation and is blocked by verdicts. */
   public static boolean isForward(Operation operation) {
     return switch (operation.getKind()) {
-      case EXPAND, SWITCH, SEAL, CONTRACT -> true;
+      case EXPAND, SWITCH, SEAL, CONTRACT, FINALIZE_UPGRADE -> true;
       default -> false;
     };
+  }
+
+  /** Returns whether the forward or rollback {@code operation} belongs to a format's change. */
+  public static boolean hasChange(Operation operation) {
+    return operation.getKind() != Operation.Kind.FINALIZE_UPGRADE;
   }
 
   static Operation createOperation(Operation.Kind kind, Change change, int version) {
@@ -34,6 +39,10 @@ public final class Operations {
   static FleetState.Builder applyOperations(FleetState state, List<Operation> operations) {
     FleetState.Builder next = state.toBuilder();
     for (Operation operation : operations) {
+      if (!hasChange(operation)) {
+        next.setClusterVersion(operation.getVersion());
+        continue;
+      }
       FormatState.Builder format = next.getFormatsOrThrow(operation.getFormat()).toBuilder();
       Set<Integer> liveVersions = new TreeSet<>(format.getLiveVersionsList());
       switch (operation.getKind()) {

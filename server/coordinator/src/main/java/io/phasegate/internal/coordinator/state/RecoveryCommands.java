@@ -106,6 +106,8 @@ record RecoveryCommands(
             ? Generations.getRecoveryEpoch(
                 Math.max(state.getEpoch(), recovery.getWitnessedEpoch()), ageMillis)
             : Generations.getFirstEpoch(Generations.getGeneration(state.getEpoch()) + 2);
+    // Writers may have skipped invalidations in a lost vacancy.
+    GrantCommands.revokeGrants(state, epoch);
     beginGeneration(state, epoch, "the coordinator", timeMillis);
     // A lost pause or rollback must not be overtaken by a contract.
     for (Change change : changes.listUnfinishedChanges()) {

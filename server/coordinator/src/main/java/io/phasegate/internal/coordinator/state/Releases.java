@@ -214,11 +214,7 @@ final class Releases {
   void updateWindows(Map<Long, List<VersionLayout>> earlierConverters) {
     for (Change change : changes.listChangesInRevertWindow()) {
       RevertWindow window = change.getRevertWindow();
-      boolean running =
-          members
-              .streamBuilds(change.getFormat())
-              .noneMatch(
-                  build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()));
+      boolean running = !members.hasOldService(change);
       boolean isChecked = running && !encoding.isLegacy() && !steps.isSqlTable(change.getFormat());
       boolean convertersDiffer =
           isChecked && !ConverterRules.findDisagreeingBuilds(members, change).isEmpty();

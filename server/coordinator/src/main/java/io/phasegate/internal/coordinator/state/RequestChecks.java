@@ -8,6 +8,7 @@ import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.MemberKind;
+import io.phasegate.internal.protocol.NodePlacement;
 import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.protocol.StartChange;
@@ -18,6 +19,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RecordPass;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionLayout;
 import java.util.HashSet;
 import java.util.List;
@@ -84,7 +86,13 @@ public final class RequestChecks {
     Limits.checkSize(
         "commandBytes",
         command.getSerializedSize(),
-        command.hasRecordBuild() || command.hasApply() ? MAX_REQUEST_BYTES : MAX_COMMAND_BYTES);
+        command.hasRecordBuild()
+                || command.hasRecordReader()
+                || command.hasApply()
+                || command.hasAddNodes()
+                || command.hasDrainNodes()
+            ? MAX_REQUEST_BYTES
+            : MAX_COMMAND_BYTES);
     Limits.checkSize("operatorLength", command.getOperator().length(), MAX_NAME_LENGTH);
     switch (command.getActionCase()) {
       case START -> {
@@ -117,6 +125,7 @@ public final class RequestChecks {
         checkNotNegative("maxRecordsPerSecond", job.getMaxRecordsPerSecond());
       }
       case RECORD_BUILD -> checkBuild(command.getRecordBuild());
+      case RECORD_READER -> checkBuild(command.getRecordReader());
       case REMOVE_FORMAT -> checkName("format", command.getRemoveFormat());
       case REMOVE_QUEUE -> {
         checkName("format", command.getRemoveQueue().getFormat());
@@ -125,6 +134,15 @@ public final class RequestChecks {
       case REMOVE_CACHE_BINDING ->
           checkName("cacheFormat", command.getRemoveCacheBinding().getFormat());
       case REPLACE_CACHE_REPLICA -> checkAddress(command.getReplaceCacheReplica().getAddress());
+      case ADD_NODES -> {
+        for (NodePlacement node : command.getAddNodes().getNodesList()) {
+          checkName("nodeId", node.getId());
+          checkAddress(node.getAddress());
+          checkArgument(
+              node.getStore() != StoreKind.UNRECOGNIZED,
+              "store=" + node.getStoreValue() + " is unknown");
+        }
+      }
       case ACTION_NOT_SET ->
           throw new PhasegateException(
               ErrorCode.INVALID_ARGUMENT, "the command has no known action");

@@ -100,6 +100,15 @@ public record SqlTableChanges(
   /** Refuses a rollback that would drop columns which a running or recorded build uses. */
   void checkRollback(String table, int toVersion) {
     int writeVersion = steps.getFormatState(table).getWriteVersion();
+    for (ServiceBuild reader : members.getReaders().getReaders()) {
+      // Unlike a build, a reader does not wait for the switch before it uses its columns.
+      int version = Builds.findTableVersion(reader, table).orElse(0);
+      if (version > toVersion) {
+        throw AdminResults.createRefusal(
+            "the reader of service=%s uses version=%d of table=%s; deploy its previous SQL and run `phasegate record-reader` first"
+                .formatted(reader.getService(), version, table));
+      }
+    }
     for (ServiceBuild build : members.streamBuilds().toList()) {
       int version = Builds.findTableVersion(build, table).orElse(0);
       if (Math.min(version, writeVersion) > toVersion) {

@@ -5,6 +5,7 @@ import io.phasegate.internal.coordinator.log.ZeroCount;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.ReleasedChange;
 import io.phasegate.protocol.VersionLayout;
 import java.util.Collection;
 import java.util.Comparator;
@@ -50,7 +51,11 @@ public final class VersionRegistry {
     if (!record.hasLayout()
         || (record.getLayout().getExtendedFingerprint() == 0
             && layout.getExtendedFingerprint() != 0)) {
-      record.setLayout(layout);
+      VersionLayout.Builder adopted = layout.toBuilder().clearReleasedChange();
+      if (record.getLayout().hasReleasedChange()) {
+        adopted.setReleasedChange(record.getLayout().getReleasedChange());
+      }
+      record.setLayout(adopted);
     } else if (record.getLayout().getRefinedFingerprint() == 0) {
       record.setLayout(
           record.getLayout().toBuilder()
@@ -62,6 +67,12 @@ public final class VersionRegistry {
             record.getLayout().toBuilder()
                 .clearConverter()
                 .setPredecessorVersion(predecessorVersion)));
+  }
+
+  void setReleasedChange(String format, int version, ReleasedChange change) {
+    VersionRecord.Builder record = getRecord(format, version).toBuilder();
+    record.getLayoutBuilder().setReleasedChange(change);
+    putRecord(record);
   }
 
   /** Counts an admission of each version of {@code build} that has a record. */

@@ -11,6 +11,7 @@ import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.RevertWindow;
 import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.protocol.FormatState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -39,18 +40,44 @@ final class ChangeBlockers {
     return explanation.blockers.toList();
   }
 
-  private void addBlockers(long nowMillis) {
+  /** Returns only the pauses, which also concern a change whose step is in progress. */
+  static List<Blocker> listPauses(CoordinatorState state, ChangeStatus status) {
+    ChangeBlockers explanation = new ChangeBlockers(state, status);
+    explanation.addPauses();
+    return explanation.blockers.toList();
+  }
+
+  private void addPauses() {
+    FormatState formatState = state.getSteps().getFormatState(format);
+    boolean isSealed =
+        formatState.getSealed() && formatState.getLiveVersions(0) == change.getFromVersion();
+    boolean isContracted = formatState.getLiveVersions(0) > change.getFromVersion();
+    String rollback =
+        isSealed || isContracted
+            ? ""
+            : " or `phasegate rollback %s --to %d`".formatted(format, change.getFromVersion());
     for (Change other : state.getChanges().listUnfinishedChanges(format)) {
       if (!other.getPauseReason().isEmpty()
           && (other.equals(change) || change.getPauseReason().isEmpty())) {
         blockers.add(
             Blocker.Kind.PAUSED,
             "paused: " + other.getPauseReason(),
-            "run `phasegate resume %s` or `phasegate rollback %s --to %d`"
-                .formatted(format, format, change.getFromVersion()));
+            "run `phasegate resume " + format + "`" + rollback);
         break;
       }
     }
+    for (String reason : change.getPendingPauseReasonsList()) {
+      if (!change.getPauseReason().isEmpty() && !reason.equals(change.getPauseReason())) {
+        blockers.add(
+            Blocker.Kind.PAUSED,
+            "also: " + reason,
+            "do that; a resume ends only the current pause");
+      }
+    }
+  }
+
+  private void addBlockers(long nowMillis) {
+    addPauses();
     if (change.getPhase() != Phase.ROLLING_BACK && state.getChanges().isRollingBack(format)) {
       blockers.add(
           Blocker.Kind.EARLIER_CHANGE,
@@ -132,10 +159,24 @@ final class ChangeBlockers {
                                 + "`")
                         .setService(build.getService())
                         .setBuild(build.getBuild())));
+    addReaderBlockers();
     if (state.getPlanner().findTargetLayout(change).isEmpty()
         && members.streamBuilds().noneMatch(lacksCodec)) {
       blockers.add(
           Blocker.Kind.MISSING_CODEC, "no build has a codec for version=" + version, deployAction);
+    }
+  }
+
+  private void addReaderBlockers() {
+    for (ServiceBuild reader : state.getMembers().getReaders().listOldReaders(change)) {
+      blockers.add(
+          Blockers.createBlocker(
+                  Blocker.Kind.REMEMBERED_BUILD,
+                  "the recorded reader does not read version=" + change.getTargetVersion(),
+                  "upgrade it and run `phasegate record-reader --service %1$s` with that version, or run `phasegate retire %1$s`"
+                      .formatted(reader.getService()))
+              .setService(reader.getService())
+              .setBuild(reader.getBuild()));
     }
   }
 
@@ -184,6 +225,9 @@ final class ChangeBlockers {
 
   private void addSwitchBlockers() {
     addHold(Hold.BEFORE_SWITCH, "promote");
+    if (!state.getSteps().isSqlTable(format)) {
+      addReaderBlockers();
+    }
     addConverterBlocker();
     if (state.getSteps().getFormatState(format).getWriteVersion() != change.getFromVersion()) {
       blockers.add(

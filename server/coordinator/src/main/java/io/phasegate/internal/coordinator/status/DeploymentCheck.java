@@ -36,7 +36,18 @@ public final class DeploymentCheck {
       ServiceBuild build,
       Predicate<FormatCapability> hasUncheckedFailures) {
     CanDeployResponse.Builder response = CanDeployResponse.newBuilder();
-    boolean temporary = true;
+    Optional<PhasegateException> versionRefusal =
+        state.getAdmission().findClusterVersionRefusal(build);
+    versionRefusal.ifPresent(
+        refusal ->
+            response.addBlockers(
+                Blockers.createBlocker(
+                        Blocker.Kind.CLUSTER_VERSION,
+                        refusal.getFailure().getMessage(),
+                        "build it with the cluster's release of the Phasegate library")
+                    .setService(build.getService())
+                    .setBuild(build.getBuild())));
+    boolean temporary = versionRefusal.isEmpty();
     for (FormatCapability capability : build.getCapabilitiesList()) {
       if (capability.getSqlTable()) {
         continue;

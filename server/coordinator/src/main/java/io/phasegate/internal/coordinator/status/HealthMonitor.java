@@ -61,21 +61,32 @@ public final class HealthMonitor {
     }
   }
 
-  /** Includes those of {@code recoveryErrors} whose server passes its health check. */
+  /**
+   * Includes each of {@code recoveryErrors} that does not repeat a failed health check. The health
+   * check of a suspended store does not say what its recovery waits for.
+   */
   public List<StoreError> listStoreErrors(List<StoreError> recoveryErrors) {
     return Stream.of(
             storeErrors.stream(),
-            recoveryErrors.stream().filter(error -> !storeErrors.contains(error)),
+            recoveryErrors.stream().filter(error -> !repeatsHealthCheck(error)),
             term.listMaintenanceErrors().stream())
         .flatMap(Function.identity())
         .toList();
   }
 
+  private boolean repeatsHealthCheck(StoreError recoveryError) {
+    return storeErrors.stream()
+        .anyMatch(
+            error ->
+                error.getStore() == recoveryError.getStore()
+                    && error.getShard() == recoveryError.getShard()
+                    && recoveryError.getMessage().endsWith(error.getMessage()));
+  }
+
   public List<UnreadyNode> listUnreadyNodes() {
     // A restarted node has two sessions until the earlier one is evicted.
     Map<String, MemberStatus.Verdict> verdictsByNodeId =
-        term.getState().getMembers().getMembers().stream()
-            .filter(member -> member.kind() == MemberKind.NODE)
+        term.getState().getMembers().getNodes().stream()
             .collect(
                 Collectors.toMap(
                     member -> member.identity().getInstance(),

@@ -14,6 +14,7 @@ import io.phasegate.internal.coordinator.state.Member;
 import io.phasegate.internal.coordinator.state.MemberRegistry;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.membership.ChangePhases;
+import io.phasegate.internal.protocol.BackfillProgress;
 import io.phasegate.internal.protocol.Blocker;
 import io.phasegate.internal.protocol.BuildStatus;
 import io.phasegate.internal.protocol.Change;
@@ -21,14 +22,19 @@ import io.phasegate.internal.protocol.ChangeStatus;
 import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.protocol.MemberStatus;
 import io.phasegate.internal.protocol.MemberStatus.Verdict;
+import io.phasegate.internal.protocol.PassStatus;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.internal.protocol.UpgradeStatus;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.RecordPass;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +43,9 @@ import java.util.stream.Collectors;
 /** Describes the fleet, and what each change waits for. */
 public final class StatusReporter {
   private static final int MAX_FINISHED_CHANGE_COUNT = 64;
+
+  /** Each round begins by awaiting every member, and listing them would delay their answers. */
+  private static final int MAX_AWAITED_MEMBER_COUNT = 1024;
 
   private final LeaderTerm term;
   private final CoordinatorState state;
@@ -77,6 +86,7 @@ public final class StatusReporter {
             .setCompletedEpoch(steps.getCompletedState().getEpoch())
             .setSessionCount(members.countApplicationSessions())
             .addAllBlockers(verdictBlockers)
+            .addAllBlockers(listFenceBlockers())
             .addAllPasses(backfill.listPasses(format))
             .setLastConfirmRoundMicros(
                 TimeUnit.MICROSECONDS.convert(barrier.getLastRoundDuration()))
@@ -89,8 +99,12 @@ public final class StatusReporter {
         status.addChanges(describeChange(change, verdictBlockers));
       }
     }
-    members.streamBuilds().forEach(build -> status.addBuilds(describeBuild(build)));
-    return status;
+    members.streamBuildsAndReaders().forEach(build -> status.addBuilds(describeBuild(build)));
+    UpgradeStatus.Builder upgrade = state.getUpgrade().createStatus();
+    if (upgrade.getStage() == UpgradeStatus.Stage.FINALIZING) {
+      upgrade.addAllBlockers(verdictBlockers).addAllBlockers(listStepBlockers());
+    }
+    return status.setUpgrade(upgrade);
   }
 
   public MemberStatus describeMember(Connection connection) {
@@ -159,6 +173,7 @@ public final class StatusReporter {
     if (state.getSteps().hasIncompleteOperation(change)
         || state.getSteps().hasProposedOperation(change)) {
       status
+          .addAllBlockers(ChangeBlockers.listPauses(state, status.build()))
           .addAllBlockers(change.getPhase() == Phase.ROLLING_BACK ? List.of() : verdictBlockers)
           .addAllBlockers(listStepBlockers());
     } else {
@@ -169,7 +184,18 @@ public final class StatusReporter {
         status.addAllBlockers(verdictBlockers).addAllBlockers(listStepBlockers());
       }
     }
-    return status.build();
+    long contractDelayMillis =
+        change.getPhase() == Phase.MIGRATED
+            ? state.getContractDelays().getRemainingMillis(change, term.getWallClockMillis())
+            : change.getContractDelayMillis();
+    Optional<BackfillProgress> check =
+        backfill.listPasses(change.getFormat()).stream()
+            .filter(pass -> !pass.getFinished() && pass.getPass().getKind() != RecordPass.Kind.JOB)
+            .map(PassStatus::getProgress)
+            .findFirst();
+    return status
+        .setForecast(ChangeForecast.createForecast(status.build(), check, contractDelayMillis))
+        .build();
   }
 
   private List<Blocker> listVerdictBlockers() {
@@ -216,6 +242,24 @@ public final class StatusReporter {
     return blockers.toList();
   }
 
+  /** A step that belongs to no change, such as a build's registration, blocks every later one. */
+  private List<Blocker> listFenceBlockers() {
+    Blockers blockers = new Blockers();
+    for (StoreKind kind : roster.listBuiltInStores()) {
+      barrier
+          .findFenceFailure(kind)
+          .ifPresent(
+              failure ->
+                  blockers.add(
+                      Blocker.Kind.SHARD,
+                      "store=%s lacks the fence (%s)".formatted(kind, failure),
+                      kind == StoreKind.CACHE
+                          ? "start its unready nodes"
+                          : "start its unready nodes; if a node has moved, run `phasegate node add` with its address in the cluster file"));
+    }
+    return blockers.toList();
+  }
+
   private List<Blocker> listStepBlockers() {
     Blockers blockers = new Blockers();
     BarrierProgress progress = barrier.getProgress();
@@ -230,11 +274,13 @@ public final class StatusReporter {
         "has operations below epoch=" + state.getSteps().getCommittedEpoch(),
         "wait at most one session timeout");
     blockers.addMembers(
-        links.listUnreportedMembers().stream()
+        links
+            .streamUnreportedMembers()
             .filter(
                 member ->
                     detector.getVerdict(member.getSessionId()) == Verdict.LIVE
                         && !progress.unconfirmedSessionIds().contains(member.getSessionId()))
+            .limit(MAX_AWAITED_MEMBER_COUNT)
             .toList(),
         Blocker.Kind.CONFIRMATION,
         "has not reported the latest link checks",
@@ -251,8 +297,10 @@ public final class StatusReporter {
   }
 
   private List<Member> listLiveMembers(Set<Long> sessionIds) {
-    return state.getMembers().listMembers(sessionIds).stream()
-        .filter(member -> detector.getVerdict(member.getSessionId()) == Verdict.LIVE)
+    return sessionIds.stream()
+        .filter(sessionId -> detector.getVerdict(sessionId) == Verdict.LIVE)
+        .flatMap(sessionId -> state.getMembers().findMember(sessionId).stream())
+        .limit(MAX_AWAITED_MEMBER_COUNT)
         .toList();
   }
 

@@ -1,5 +1,8 @@
 package io.phasegate.internal.coordinator.term;
 
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 
 /** The intervals that derive from the session timeout. */
@@ -7,6 +10,7 @@ public record SessionTiming(Duration sessionTimeout) {
   private static final int MAX_HEARTBEATS_PER_MILLISECOND = 5;
   private static final int MAX_IDLE_HEARTBEATS_PER_MILLISECOND = 1;
   private static final Duration RECONNECT_DELAY_PER_MEMBER = Duration.ofMillis(5);
+  private static final Duration MAX_BUILT_IN_ADOPTION_TIMEOUT = Duration.ofMillis(500);
 
   /** Returns the heartbeat interval of an application session, which is longer in a large fleet. */
   public Duration getHeartbeatInterval(int memberCount) {
@@ -36,6 +40,20 @@ public record SessionTiming(Duration sessionTimeout) {
   /** Returns the time for a node to learn of a watched session, hear it and report it. */
   public Duration getStoreQueryDuration() {
     return getNodeHeartbeatInterval().multipliedBy(3);
+  }
+
+  /**
+   * Returns how long a fence waits for the operations of older epochs. A client repeats what a
+   * built-in store refuses, but a fence fails an application's own transaction in a database.
+   */
+  public Duration getAdoptionTimeout(ClusterConfig cluster) {
+    boolean hasDatabase =
+        cluster.stores().entrySet().stream()
+            .anyMatch(
+                store ->
+                    store.getKey() != StoreKind.CACHE
+                        && !store.getValue().type().equals(StoreConfig.BUILT_IN));
+    return hasDatabase ? sessionTimeout : divideTimeout(1, MAX_BUILT_IN_ADOPTION_TIMEOUT);
   }
 
   public Duration getProbeTimeout() {

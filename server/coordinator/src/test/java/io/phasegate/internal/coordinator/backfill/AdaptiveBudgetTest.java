@@ -2,12 +2,15 @@ package io.phasegate.internal.coordinator.backfill;
 
 import static io.phasegate.internal.coordinator.backfill.AdaptiveBudget.INITIAL_CONCURRENCY;
 import static io.phasegate.internal.coordinator.backfill.AdaptiveBudget.MAX_CONCURRENCY;
+import static io.phasegate.internal.coordinator.backfill.BudgetModel.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.internal.protocol.LatencyReport;
+import io.phasegate.internal.protocol.RunQueueReport;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,90 +20,84 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdaptiveBudgetTest {
   private static final int BASELINE_MICROS = 10_000;
   private static final double MIN_CONCURRENCY = CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY;
-  private static final ShardId TABLE = new ShardId(StoreKind.TABLE, 0);
   private static final ShardId OTHER_TABLE = new ShardId(StoreKind.TABLE, 1);
   private static final ShardId CACHE = new ShardId(StoreKind.CACHE, 0);
 
-  private AdaptiveBudget budget = createBudget(MIN_CONCURRENCY);
-  private List<StoreKind> activeStores = List.of(StoreKind.TABLE);
-  private boolean rateLimited;
+  private BudgetModel model = new BudgetModel();
 
   @BeforeEach
   void measureBaseline() {
-    runIdleWindows(5);
+    model.runSeconds(5, () -> reportHarm(0));
+    model.activeShards = List.of(TABLE);
   }
 
   @Test
   void omitsP99OfOperationThatHasStopped() {
-    assertThat(budget.getP99Micros()).containsKey("table-write");
+    assertThat(model.budget.getP99Micros()).containsKey("table-write");
 
-    for (int window = 0; window < 3; window++) {
-      createReports("table-read", 1, 1).forEach(budget::recordClientLatency);
-      budget.closeWindow();
-    }
+    model.runSeconds(4, () -> model.sendClientReport(createReport("table-read", 1)));
 
-    assertThat(budget.getP99Micros()).containsOnlyKeys("table-read");
+    assertThat(model.budget.getP99Micros()).containsOnlyKeys("table-read");
+  }
+
+  @Test
+  void reachesTheMaximumWithinEightSecondsWithoutHarm() {
+    model.runSeconds(8, () -> reportHarm(0));
+
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
   }
 
   @Test
   void usesTheHeadroomWithoutExceedingTheLimit() {
-    runBackfill(15, () -> reportHarm("table-write", 0.2 * getConcurrency(TABLE)));
+    model.runSeconds(15, () -> reportHarm(0.2 * model.getBatchCount(TABLE)));
 
-    runBackfill(
+    model.runSeconds(
         45,
         () -> {
           assertThat(0.2 * getConcurrency(TABLE)).isBetween(0.08, 0.2);
-          reportHarm("table-write", 0.2 * getConcurrency(TABLE));
+          reportHarm(0.2 * model.getBatchCount(TABLE));
         });
   }
 
   @Test
   void keepsAMinimumUnderOverloadAndRecovers() {
-    runBackfill(15, () -> reportHarm("table-write", 9));
+    model.runSeconds(15, this::reportOverload);
     assertThat(getConcurrency(TABLE)).isEqualTo(MIN_CONCURRENCY);
-    assertThat(budget.getThrottleReason(StoreKind.TABLE))
-        .contains("operation=table-write has p99Micros=100", "without it");
+    assertThat(model.budget.getThrottleReason(TABLE))
+        .contains("operation=table-write has p99Micros=100", "without the backfill");
 
-    runBackfill(15, () -> reportHarm("table-write", 0));
+    model.runSeconds(15, () -> reportHarm(0));
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
+  }
+
+  @Test
+  void recoversFromLatencyThatItsStopsDoNotEnd() {
+    model.runSeconds(25, () -> reportHarm(9));
+
     assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
   }
 
   @Test
   void neverFallsForLatencyThatItsStopsDoNotEnd() {
-    runBackfill(
+    model.runSeconds(
         20,
         () -> {
-          assertThat(budget.getShardConcurrency(TABLE)).isGreaterThanOrEqualTo(INITIAL_CONCURRENCY);
-          createReports("table-write", 10, 10).forEach(budget::recordClientLatency);
+          assertThat(getConcurrency(TABLE)).isGreaterThanOrEqualTo(0.3);
+          reportHarm(9);
         });
 
     assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
   }
 
   @Test
-  void staysHighThroughStallsThatHitEitherSlot() {
-    Random random = new Random(1);
-    double[] concurrencySum = {0};
-    runBackfill(
-        600,
-        () -> {
-          concurrencySum[0] += getConcurrency(TABLE);
-          for (String operation :
-              List.of("table-write", "table-read", "cache-read", "cache-write")) {
-            createReports(
-                    operation, random.nextInt(10) == 0 ? 5 : 1, random.nextInt(10) == 0 ? 5 : 1)
-                .forEach(budget::recordClientLatency);
-          }
-        });
-
-    assertThat(concurrencySum[0] / 600).isGreaterThan(6);
-  }
-
-  @Test
   void slowsOnlyTheStoreWhoseOperationsItHarms() {
-    activeStores = List.of(StoreKind.TABLE, StoreKind.CACHE);
+    model.activeShards = List.of(TABLE, CACHE);
 
-    runBackfill(60, () -> reportHarm("cache-read", 0.5 * getConcurrency(CACHE)));
+    model.runSeconds(
+        60,
+        () ->
+            model.sendClientReport(
+                createReport("cache-read", 1 + 0.5 * model.getBatchCount(CACHE))));
 
     assertThat(getConcurrency(CACHE)).isBetween(0.2, 0.4);
     assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
@@ -108,211 +105,285 @@ class AdaptiveBudgetTest {
 
   @Test
   void slowsAStoreThatHarmsTheOperationsOfAnother() {
-    activeStores = List.of(StoreKind.TABLE, StoreKind.CACHE);
+    model.activeShards = List.of(TABLE, CACHE);
+    Runnable reporter =
+        () ->
+            model.sendClientReport(
+                createReport("cache-read", 1 + 0.2 * model.getBatchCount(TABLE)));
+    model.runSeconds(30, reporter);
 
-    runBackfill(30, () -> reportHarm("cache-read", 0.2 * getConcurrency(TABLE)));
-
-    runBackfill(
+    model.runSeconds(
         120,
         () -> {
           assertThat(0.2 * getConcurrency(TABLE)).isBetween(0.08, 0.2);
-          reportHarm("cache-read", 0.2 * getConcurrency(TABLE));
+          reporter.run();
         });
+  }
+
+  @Test
+  void staysHighThroughStallsThatItDoesNotCause() {
+    Random random = new Random(1);
+
+    double meanConcurrency =
+        model.runSeconds(
+            600,
+            () ->
+                List.of("table-write", "table-read", "cache-read", "cache-write")
+                    .forEach(
+                        operation ->
+                            model.sendClientReport(
+                                createReport(operation, random.nextInt(100) == 0 ? 5 : 1))));
+
+    assertThat(meanConcurrency).isGreaterThan(6);
+  }
+
+  @Test
+  void fallsForRareStallsThatItCauses() {
+    Random random = new Random(1);
+
+    double meanConcurrency =
+        model.runSeconds(
+            300, () -> reportHarm(random.nextDouble() < 0.01 * model.getBatchCount(TABLE) ? 4 : 0));
+
+    assertThat(meanConcurrency).isLessThan(2);
+  }
+
+  @Test
+  void finishesStoresOfDifferentSizesAndCostsTogether() {
+    model.activeShards = List.of(TABLE, OTHER_TABLE, CACHE);
+    model.remainingCounts.putAll(
+        Map.of(TABLE, 6_000_000L, OTHER_TABLE, 3_000_000L, CACHE, 2_000_000L));
+
+    while (!model.remainingCounts.containsValue(0L)) {
+      model.runSeconds(
+          1,
+          () ->
+              reportHarm(
+                  0.05 * model.activeShards.stream().mapToDouble(model::getBatchCount).sum()));
+    }
+
+    assertThat(model.remainingCounts.values()).allMatch(count -> count < 200_000);
   }
 
   @Test
   void slowsOnlyTheShardsOfANodeThatItHarms() {
-    runBackfill(
+    model.activeShards = List.of(TABLE, OTHER_TABLE);
+
+    model.runSeconds(
         60,
         () -> {
-          reportHarm("table-write", 0);
-          createReports("table.commit", 1 + getConcurrency(TABLE), 1)
-              .forEach(report -> budget.recordNodeLatency(TABLE.getName(), report));
-          getConcurrency(OTHER_TABLE);
-          createReports("table.commit", 10, 10)
-              .forEach(report -> budget.recordNodeLatency(OTHER_TABLE.getName(), report));
+          reportHarm(0);
+          reportNodeLatency(TABLE, 1 + model.getBatchCount(TABLE));
+          reportNodeLatency(OTHER_TABLE, 10);
         });
 
     assertThat(getConcurrency(TABLE)).isBetween(0.15, 0.22);
     assertThat(getConcurrency(OTHER_TABLE)).isEqualTo(MAX_CONCURRENCY);
-    assertThat(budget.getThrottleReason(StoreKind.TABLE))
+    assertThat(model.budget.getThrottleReason(TABLE))
         .contains("method=table.commit of node=TABLE/0");
   }
 
   @Test
+  void slowsOnlyTheShardsOfANodeWhoseThreadsItDelays() {
+    model.activeShards = List.of(TABLE, CACHE);
+
+    model.runSeconds(
+        60,
+        () -> {
+          reportHarm(0);
+          reportRunQueue(CACHE, 0.05 + 0.1 * model.getBatchCount(CACHE));
+          reportRunQueue(TABLE, 0.5);
+        });
+
+    assertThat(getConcurrency(CACHE)).isBetween(2.0, 4.0);
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
+    assertThat(model.budget.getThrottleReason(CACHE))
+        .contains("node=CACHE/0 has processorWaitPercent=");
+  }
+
+  @Test
   void slowsOnlyTheShardsOfANodeThatLags() {
-    budget.recordStoreLag(TABLE, 5000);
-    runBackfill(1, () -> reportHarm("table-write", 0));
+    model.activeShards = List.of(TABLE, OTHER_TABLE);
+    model.runSeconds(1, () -> reportHarm(0));
+    model.budget.recordStoreLag(TABLE, 5000);
+    model.runSeconds(1, () -> reportHarm(0));
 
-    assertThat(getConcurrency(TABLE)).isLessThan(INITIAL_CONCURRENCY);
-    assertThat(getConcurrency(OTHER_TABLE)).isEqualTo(INITIAL_CONCURRENCY);
-    assertThat(budget.getThrottleReason(StoreKind.TABLE)).contains("storeLagMillis=5000");
+    assertThat(getConcurrency(TABLE)).isLessThanOrEqualTo(INITIAL_CONCURRENCY);
+    assertThat(getConcurrency(OTHER_TABLE)).isGreaterThan(INITIAL_CONCURRENCY);
+    assertThat(model.budget.getThrottleReason(TABLE)).contains("storeLagMillis=5000");
 
-    runBackfill(20, () -> reportHarm("table-write", 0));
+    double lowered = getConcurrency(TABLE);
+    model.runSeconds(10, () -> reportHarm(0));
+    assertThat(getConcurrency(TABLE)).as("until the next report").isEqualTo(lowered);
+
+    model.budget.recordStoreLag(TABLE, 0);
+    model.runSeconds(20, () -> reportHarm(0));
     assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
   }
 
   @Test
+  void remembersLagDuringLongBatch() {
+    model.runSeconds(1, () -> reportHarm(0));
+    model.budget.recordStoreLag(TABLE, 5000);
+    model.runSeconds(1, () -> reportHarm(0));
+    double lowered = getConcurrency(TABLE);
+
+    model.activeShards = List.of();
+    model.runSeconds(
+        20, () -> model.budget.recordProgress(TABLE, lowered / BudgetModel.STEPS_PER_SECOND));
+
+    assertThat(getConcurrency(TABLE)).isEqualTo(lowered).isLessThanOrEqualTo(INITIAL_CONCURRENCY);
+  }
+
+  @Test
   void neitherRisesNorStopsWhileAnExemptLeaseCausesHarm() {
-    runBackfill(
+    model.work = AdaptiveBudget.Work.EXEMPT;
+
+    model.runSeconds(
         60,
         () -> {
-          budget.recordExemptLease();
-          createReports("table-write", 10, 10).forEach(budget::recordClientLatency);
-          assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
+          reportHarm(9);
+          assertThat(getConcurrency(TABLE)).isLessThanOrEqualTo(INITIAL_CONCURRENCY);
+          assertThat(model.budget.isStopped()).isFalse();
+          assertThat(model.budget.findShortStopNanos()).isEmpty();
         });
   }
 
   @Test
   void startsAConversionAtTheInitialBudgetAfterAPassInASlowRollout() {
-    runBackfill(28, () -> reportHarm("table-write", 9));
+    model.runSeconds(28, this::reportOverload);
 
-    budget.startConversion();
+    model.budget.startConversion();
 
     assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
   }
 
   @Test
   void discardsABudgetThatRoseUnderARateLimit() {
-    rateLimited = true;
-    runBackfill(20, () -> reportHarm("table-write", 0));
+    model.work = AdaptiveBudget.Work.RATE_LIMITED;
+    model.runSeconds(20, () -> reportHarm(0));
     assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
 
-    budget.recordLease(StoreKind.TABLE, /* isRateLimited= */ false);
+    model.budget.recordWork(TABLE, AdaptiveBudget.Work.ADAPTIVE);
 
     assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
   }
 
   @Test
   void staysAtARaisedMinimumUnderOverload() {
-    budget = createBudget(2);
+    model = new BudgetModel(2);
+    measureBaseline();
 
-    runBackfill(60, () -> reportHarm("table-write", 9));
+    model.runSeconds(60, this::reportOverload);
 
     assertThat(getConcurrency(TABLE)).isEqualTo(2);
   }
 
   @Test
   void newLeaderLowersTheBudgetWithNoEarlierBaseline() {
-    budget = createBudget(MIN_CONCURRENCY);
+    model = new BudgetModel();
+    model.activeShards = List.of(TABLE);
 
-    runBackfill(5, () -> reportHarm("table-write", 1));
+    model.runSeconds(5, () -> reportHarm(model.getBatchCount(TABLE) > 0 ? 1 : 0));
 
     assertThat(getConcurrency(TABLE)).isLessThan(INITIAL_CONCURRENCY);
   }
 
   @Test
-  void doesNotSlowTheCacheForTheOperationsOfAnotherStore() {
-    activeStores = List.of(StoreKind.TABLE, StoreKind.CACHE);
+  void limitsABackfillInsideAStoreWithoutShortStops() {
+    model.work = AdaptiveBudget.Work.IN_STORE;
 
-    runBackfill(30, () -> reportHarm("queue-enqueue", 1));
+    double meanConcurrency =
+        model.runSeconds(
+            120,
+            () -> {
+              assertThat(model.budget.findShortStopNanos()).isEmpty();
+              reportHarm(0.2 * model.getBatchCount(TABLE));
+            });
 
-    assertThat(getConcurrency(TABLE)).isEqualTo(MIN_CONCURRENCY);
-    assertThat(getConcurrency(CACHE)).isEqualTo(MAX_CONCURRENCY);
+    assertThat(0.2 * meanConcurrency).isBetween(0.1, 0.2);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {20, 70, 1000})
-  void staysHighIfThePercentilesOfSixTypesScatter(int slotSampleCount) {
+  @ValueSource(ints = {10, 35, 500})
+  void staysHighIfThePercentilesOfSixTypesScatter(int stepSampleCount) {
     Random random = new Random(1);
     Runnable reporter =
         () -> {
-          for (int index = 0; index < 12; index++) {
-            budget.recordClientLatency(
-                LatencyReport.newBuilder()
-                    .setOperation("type-" + index / 2)
-                    .setSlot(
-                        index % 2 == 0 ? LatencyReport.Slot.RUNNING : LatencyReport.Slot.STOPPED)
+          for (int index = 0; index < 6; index++) {
+            model.sendClientReport(
+                model
+                    .createReport("type-" + index)
                     .addBucketMicros(
                         (int) (BASELINE_MICROS * Math.exp(0.3 * random.nextGaussian())))
-                    .addBucketCounts(slotSampleCount)
+                    .addBucketCounts(stepSampleCount)
                     .build());
           }
         };
-    activeStores = List.of();
-    runBackfill(120, reporter);
-    activeStores = List.of(StoreKind.TABLE);
-    double[] concurrencySum = {0};
-    runBackfill(
-        600,
-        () -> {
-          concurrencySum[0] += getConcurrency(TABLE);
-          reporter.run();
-        });
+    model.activeShards = List.of();
+    model.runSeconds(120, reporter);
+    model.activeShards = List.of(TABLE);
 
-    assertThat(concurrencySum[0] / 600).isGreaterThan(4);
+    assertThat(model.runSeconds(600, reporter)).isGreaterThan(4);
   }
 
   @Test
   void keepsTheBudgetThroughAShortPauseOnly() {
-    runBackfill(20, () -> reportHarm("table-write", 0));
-    runIdleWindows(3);
+    model.runSeconds(20, () -> reportHarm(0));
+    model.activeShards = List.of();
+    model.runSeconds(3, () -> reportHarm(0));
     assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
-    assertThat(budget.hasShortStops()).isTrue();
 
-    runIdleWindows(3);
+    model.runSeconds(3, () -> reportHarm(0));
     assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
-    assertThat(budget.hasShortStops()).isFalse();
+    assertThat(model.budget.findShortStopNanos()).isEmpty();
   }
 
   @Test
   void runsAtTheMaximumWithNoStopsWithoutForegroundLoad() {
     assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
+    model.activeShards = List.of();
+    model.runSeconds(5, () -> {});
 
-    for (int window = 0; window < 5; window++) {
-      budget.closeWindow();
-    }
-    budget.recordLease(StoreKind.TABLE, /* isRateLimited= */ false);
+    model.activeShards = List.of(TABLE);
 
-    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
-    assertThat(budget.hasShortStops()).isFalse();
-  }
-
-  private static AdaptiveBudget createBudget(double minConcurrency) {
-    return new AdaptiveBudget(shard -> List.of(shard.getName()), minConcurrency);
+    assertThat(model.runSeconds(60, () -> {})).isEqualTo(MAX_CONCURRENCY);
   }
 
   private double getConcurrency(ShardId shard) {
-    return budget.isStopped() ? 0 : budget.getShardConcurrency(shard);
+    return model.budget.getShardConcurrency(shard);
   }
 
-  private void runBackfill(int windowCount, Runnable reporter) {
-    for (int window = 0; window < windowCount; window++) {
-      activeStores.forEach(store -> budget.recordLease(store, rateLimited));
-      reporter.run();
-      budget.closeWindow();
-    }
+  private void reportOverload() {
+    reportHarm(model.getBatchCount(TABLE) > 0 ? 9 : 0);
   }
 
-  private void runIdleWindows(int windowCount) {
-    for (int window = 0; window < windowCount; window++) {
-      reportHarm("table-write", 0);
-      reportHarm("cache-read", 0);
-      budget.closeWindow();
-    }
+  /** Reports a latency that is higher by {@code harm} times the baseline. */
+  private void reportHarm(double harm) {
+    model.sendClientReport(createReport("table-write", 1 + harm));
   }
 
-  /**
-   * Reports a latency that is higher by {@code harm} times the baseline outside the short stops.
-   */
-  private void reportHarm(String operation, double harm) {
-    createReports(operation, 1 + harm, 1).forEach(budget::recordClientLatency);
+  private void reportNodeLatency(ShardId shard, double factor) {
+    LatencyReport report = createReport("table.commit", factor);
+    model.sendReport(budget -> budget.recordNodeLatency(shard.getName(), report));
   }
 
-  private static List<LatencyReport> createReports(
-      String operation, double runningFactor, double stoppedFactor) {
-    return List.of(
-        createReport(operation, LatencyReport.Slot.RUNNING, runningFactor),
-        createReport(operation, LatencyReport.Slot.STOPPED, stoppedFactor));
+  private void reportRunQueue(ShardId shard, double waitRatio) {
+    RunQueueReport report =
+        RunQueueReport.newBuilder()
+            .setSlot(model.getSlot())
+            .setRunMicros(50_000)
+            .setWaitMicros((long) (50_000 * waitRatio))
+            .build();
+    model.sendReport(budget -> budget.recordRunQueue(shard.getName(), report));
   }
 
-  private static LatencyReport createReport(
-      String operation, LatencyReport.Slot slot, double factor) {
-    return LatencyReport.newBuilder()
-        .setOperation(operation)
-        .setSlot(slot)
-        .addAllBucketMicros(List.of(500, (int) (factor * BASELINE_MICROS)))
-        .addAllBucketCounts(List.of(950, 50))
+  private LatencyReport createReport(String operation, double factor) {
+    return model
+        .createReport(operation)
+        .addAllBucketMicros(
+            List.of((int) (factor * BASELINE_MICROS / 2), (int) (factor * BASELINE_MICROS)))
+        .addAllBucketCounts(List.of(475, 25))
         .build();
   }
 }

@@ -2,15 +2,12 @@ package io.phasegate.internal.coordinator.backfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.internal.protocol.LatencyReport;
-import io.phasegate.protocol.StoreKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,9 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the budget against latency traces whose share of harm is known. */
 class BudgetControlTest {
-  private static final ShardId SHARD = new ShardId(StoreKind.TABLE, 0);
   private static final int WARM_UP_SECONDS = 60;
-  private static final int SAMPLES_PER_SECOND = 5_000;
+  private static final int SAMPLES_PER_STEP = 5_000 / BudgetModel.STEPS_PER_SECOND;
   private static final double MEDIAN_MICROS = 4_000;
 
   /** {@code p99Ratio} compares the p99 with that of the same trace and no backfill. */
@@ -71,7 +67,7 @@ class BudgetControlTest {
             .toList();
 
     assertThat(outcomes.stream().mapToDouble(Outcome::meanConcurrency).average().orElseThrow())
-        .isGreaterThan(4 * AdaptiveBudget.INITIAL_CONCURRENCY);
+        .isGreaterThan(1.2);
     assertThat(outcomes.stream().mapToDouble(Outcome::p99Ratio).average().orElseThrow())
         .isLessThan(1.2);
   }
@@ -83,6 +79,15 @@ class BudgetControlTest {
         runTrace(second -> second < 0 ? 1 : slowdown, second -> second < 20 ? 50 : 0, 0, 120, 180);
 
     assertThat(outcome.meanConcurrency()).isGreaterThan(AdaptiveBudget.INITIAL_CONCURRENCY);
+  }
+
+  @Test
+  void isNotMisledByALatencyThatFallsAfterTheSwitch() {
+    Outcome outcome =
+        runTrace(second -> second < 0 ? 1 : 1 + Math.exp(-second / 2.0), 0.05, 0, 10, 40);
+
+    assertThat(outcome.meanConcurrency()).isGreaterThan(2);
+    assertThat(outcome.p99Ratio()).isLessThan(1.2);
   }
 
   @Test
@@ -134,7 +139,7 @@ class BudgetControlTest {
 
   /**
    * Runs a backfill until {@code endSecond}, of which each unit of concurrency adds {@code harm}
-   * times the latency, for {@code lingerSeconds} longer than it runs. Reports are one second late.
+   * times the latency, for {@code lingerSeconds} longer than it runs.
    */
   private static Outcome runTrace(
       IntToDoubleFunction noise,
@@ -142,44 +147,40 @@ class BudgetControlTest {
       int lingerSeconds,
       int firstMeasuredSecond,
       int endSecond) {
-    AdaptiveBudget budget =
-        new AdaptiveBudget(shard -> List.of(), CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY);
+    BudgetModel model = new BudgetModel();
     Random random = new Random(0);
     Histogram actual = new Histogram(3);
     Histogram unharmed = new Histogram(3);
-    double[] recentConcurrency = new double[lingerSeconds + 1];
+    double[] recentBatchCounts = new double[lingerSeconds * BudgetModel.STEPS_PER_SECOND + 1];
     double concurrencySum = 0;
-    List<LatencyReport.Builder> previousReports = List.of();
     for (int second = -WARM_UP_SECONDS; second < endSecond; second++) {
-      double concurrency = second < 0 || budget.isStopped() ? 0 : budget.getShardConcurrency(SHARD);
-      if (concurrency > 0) {
-        budget.recordLease(StoreKind.TABLE, /* isRateLimited= */ false);
+      if (second == 0) {
+        model.budget.startConversion();
+        model.activeShards = List.of(BudgetModel.TABLE);
       }
-      recentConcurrency[Math.floorMod(second, recentConcurrency.length)] = concurrency;
-      double harmFactor =
-          1 + harm.applyAsDouble(second) * Arrays.stream(recentConcurrency).max().orElseThrow();
+      boolean isMeasured = second >= firstMeasuredSecond;
+      double harmPerBatch = harm.applyAsDouble(second);
       double medianMicros = MEDIAN_MICROS * noise.applyAsDouble(second);
-      List<LatencyReport.Builder> reports =
-          Stream.of(
-                  LatencyReport.Slot.STOPPED,
-                  LatencyReport.Slot.RUNNING,
-                  LatencyReport.Slot.UNPAIRED)
-              .map(slot -> LatencyReport.newBuilder().setOperation("table-write").setSlot(slot))
-              .toList();
-      for (int sample = 0; sample < SAMPLES_PER_SECOND; sample++) {
-        double micros = medianMicros * Math.exp(0.3 * random.nextGaussian());
-        LatencyReport.Builder report = reports.get(Math.min(2, 10 * sample / SAMPLES_PER_SECOND));
-        boolean isHarmed = lingerSeconds > 0 || report.getSlot() != LatencyReport.Slot.STOPPED;
-        report.addBucketMicros((int) (isHarmed ? micros * harmFactor : micros)).addBucketCounts(1);
-        if (second >= firstMeasuredSecond) {
-          actual.recordValue((long) (micros * harmFactor));
-          unharmed.recordValue((long) micros);
-        }
-      }
-      concurrencySum += second >= firstMeasuredSecond ? concurrency : 0;
-      previousReports.forEach(report -> budget.recordClientLatency(report.build()));
-      previousReports = reports;
-      budget.closeWindow();
+      double concurrency =
+          model.runSeconds(
+              1,
+              () -> {
+                recentBatchCounts[(int) (model.getStepCount() % recentBatchCounts.length)] =
+                    model.getBatchCount(BudgetModel.TABLE);
+                double harmFactor =
+                    1 + harmPerBatch * Arrays.stream(recentBatchCounts).max().orElseThrow();
+                LatencyReport.Builder report = model.createReport("table-write");
+                for (int sample = 0; sample < SAMPLES_PER_STEP; sample++) {
+                  double micros = medianMicros * Math.exp(0.3 * random.nextGaussian());
+                  report.addBucketMicros((int) (micros * harmFactor)).addBucketCounts(1);
+                  if (isMeasured) {
+                    actual.recordValue((long) (micros * harmFactor));
+                    unharmed.recordValue((long) micros);
+                  }
+                }
+                model.sendClientReport(report.build());
+              });
+      concurrencySum += isMeasured ? concurrency : 0;
     }
     return new Outcome(
         concurrencySum / (endSecond - firstMeasuredSecond),

@@ -214,7 +214,7 @@ class ChangeLifecycleTest extends StateFixture {
         .hasMessageContainingAll("UNKNOWN_FORMAT", "format=crat", "[cart]");
     assertThatThrownBy(
             () ->
-                new CoordinatorState(state.toSnapshot().toBuilder().setEncodingVersion(3).build()))
-        .hasMessageContaining("encodingVersion=3");
+                new CoordinatorState(state.toSnapshot().toBuilder().setEncodingVersion(99).build()))
+        .hasMessageContaining("encodingVersion=99");
   }
 }

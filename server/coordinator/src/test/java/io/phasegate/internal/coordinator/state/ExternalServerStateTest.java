@@ -2,9 +2,13 @@ package io.phasegate.internal.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
+import io.phasegate.internal.coordinator.log.GrantChange;
 import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.spi.PrimaryLease;
 import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.PrimaryGrant;
 import io.phasegate.protocol.ReplacedServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,37 @@ class ExternalServerStateTest extends StateFixture {
         .first()
         .extracting(ReplacedServer::getHeartbeatCount, ReplacedServer::getGeneration)
         .containsExactly(1L, 5L);
+  }
+
+  @Test
+  void ignoresGrantChangeThatAnotherHasOvertaken() {
+    beginTerm("");
+    PrimaryGrant active = changeGrant(PrimaryGrant.newBuilder().setMode(PrimaryGrant.Mode.ACTIVE));
+    PrimaryGrant sealed = changeGrant(active.toBuilder().setMode(PrimaryGrant.Mode.SEALED));
+    PrimaryGrant vacant = changeGrant(sealed.toBuilder().setMode(PrimaryGrant.Mode.VACANT));
+
+    assertThat(changeGrant(sealed.toBuilder().setMode(PrimaryGrant.Mode.ACTIVE))).isEqualTo(vacant);
+  }
+
+  @Test
+  void dropsEntriesOfPrimaryAfterRecovery() {
+    beginTerm("");
+    changeGrant(PrimaryGrant.newBuilder().setMode(PrimaryGrant.Mode.ACTIVE));
+
+    applyCommand(
+        LogCommand.newBuilder()
+            .setRecovery(CoordinatorRecovery.newBuilder().setFence(steps.getFence())));
+
+    assertThat(PrimaryLease.getGrant(steps.getCommittedState(), 0))
+        .extracting(
+            PrimaryGrant::getMode, PrimaryGrant::getDiscardsEntries, PrimaryGrant::getChangeEpoch)
+        .containsExactly(PrimaryGrant.Mode.SEALED, true, steps.getCommittedEpoch());
+  }
+
+  /** Returns the committed grant. */
+  private PrimaryGrant changeGrant(PrimaryGrant.Builder grant) {
+    applyCommand(LogCommand.newBuilder().setGrantChange(GrantChange.newBuilder().setGrant(grant)));
+    return PrimaryLease.getGrant(steps.getCommittedState(), 0);
   }
 
   /** Returns the generation of the cache. */

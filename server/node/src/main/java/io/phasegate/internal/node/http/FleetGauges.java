@@ -9,6 +9,7 @@ import io.phasegate.internal.protocol.BuildStatus;
 import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.ChangeStatus;
 import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.PlacementStatus;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,11 @@ final class FleetGauges {
         "fleet.confirm.round.seconds",
         Tags.empty(),
         status.getLastConfirmRoundMicros() / MICROS_PER_SECOND);
+    for (PlacementStatus store : status.getPlacementsList()) {
+      Tags tags = Tags.of("store", store.getStore().name());
+      values.addValue("placement.remaining.moves", tags, store.getRemainingMoveCount());
+      values.addValue("placement.wait.reasons", tags, store.getWaitReasonsCount());
+    }
     for (BuildStatus build : status.getBuildsList()) {
       values.addValue(
           "fleet.sessions",

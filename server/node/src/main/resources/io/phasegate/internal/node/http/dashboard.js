@@ -25,14 +25,26 @@ async function fetchJson(path) {
   return body;
 }
 
-/** Leaves an unchanged panel in place, so that its text stays selected. */
-function updatePanel(id, children, emptyText) {
-  const panel = document.getElementById(id);
-  const replacement = panel.cloneNode();
-  replacement.append(...(children.length || !emptyText ? children : [createNote(emptyText)]));
-  if (!replacement.isEqualNode(panel)) {
-    panel.replaceChildren(...replacement.childNodes);
+/** Replaces only the nodes that differ, so that the text of the others stays selected. */
+function updateChildren(parent, replacement) {
+  const newChildren = [...replacement.childNodes];
+  if (newChildren.length !== parent.childNodes.length) {
+    parent.replaceChildren(...newChildren);
+    return;
   }
+  [...parent.childNodes].forEach((child, index) => {
+    if (child.cloneNode().isEqualNode(newChildren[index].cloneNode())) {
+      updateChildren(child, newChildren[index]);
+    } else {
+      child.replaceWith(newChildren[index]);
+    }
+  });
+}
+
+function updatePanel(id, children, emptyText) {
+  const replacement = document.createDocumentFragment();
+  replacement.append(...(children.length || !emptyText ? children : [createNote(emptyText)]));
+  updateChildren(document.getElementById(id), replacement);
 }
 
 function showConnection(className, text) {
@@ -58,6 +70,7 @@ async function refreshPage() {
     updatePanel("changes", views.createChanges(status, samples), "No change has been started.");
     updatePanel("deployable", views.createDeployableBuilds(status), "No format is registered.");
     updatePanel("history", views.createHistory(history.entries), "None.");
+    updatePanel("passes", views.createPasses(status.passes), "None.");
     updatePanel("builds", views.createBuilds(status), "No application has registered.");
     updatePanel("nodes", views.createNodes(nodes));
     updatePanel("queues", views.createQueues(status.queues), "None.");

@@ -66,13 +66,16 @@ function createProgress({ change, recordCounts, backfill }, samples) {
   const points = samples
     .filter((sample) => sample.timeMillis >= startMillis && Object.hasOwn(sample.recordCounts, change.format))
     .map((sample) => ({ timeMillis: sample.timeMillis, counts: sample.recordCounts[change.format] }));
-  const legend = Object.entries(recordCounts).map(([version, count]) =>
-    createText(`legend ${getVersionClass(version)}`, `${formatCount(count)} in v${version}`),
+  // As in the chart, a staged record counts in the version of its copy, and not in the oldest one.
+  const stagedCount = Number(backfill.stagedRecordCount);
+  const createLegend = (version, text) => createText(`legend ${getVersionClass(version)}`, text);
+  const legend = Object.entries(recordCounts).map(([version, count], index) =>
+    createLegend(version, `${formatCount(Math.max(0, count - (index ? 0 : stagedCount)))} in v${version}`),
   );
-  if (Number(backfill.stagedRecordCount) > 0) {
-    legend.push(createText("note", `${formatCount(backfill.stagedRecordCount)} staged in v${change.targetVersion}`));
+  if (stagedCount > 0) {
+    legend.push(createLegend(change.targetVersion, `${formatCount(stagedCount)} staged in v${change.targetVersion}`));
   }
-  const converting = BACKFILL_PHASES.includes(change.phase);
+  const converting = BACKFILL_PHASES.includes(change.phase) || Number(backfill.remainingRecordCount) > 0;
   return [
     legend.length && createRow(legend, createText("value", converting ? describeBackfill(backfill) : "")),
     points.length > 1 && createRecordChart(points),
@@ -96,6 +99,12 @@ function describePhase({ transitions }) {
   return `${duration} in this phase`;
 }
 
+function describeForecast({ remainingSeconds, uncountedWaits }) {
+  const hasTime = Number(remainingSeconds) > 0 || uncountedWaits.length === 0;
+  const time = hasTime ? [`about ${formatDuration(Math.max(1, remainingSeconds))}`] : [];
+  return `Ends after ${[...time, ...uncountedWaits].join(", plus ")}`;
+}
+
 function createChange(status, state, samples) {
   const { format, fromVersion, targetVersion, phase } = status.change;
   const direction = ROLLBACK_PHASES.includes(phase)
@@ -105,7 +114,7 @@ function createChange(status, state, samples) {
   const note = createNote(describePhase(status.change) + describeRollback(status.change, state));
   const details = isFinished(status)
     ? []
-    : [note, ...createProgress(status, samples), ...createBlockers(status.blockers)];
+    : [createElement("p", "", describeForecast(status.forecast)), note, ...createProgress(status, samples), ...createBlockers(status.blockers)];
   return createElement("section", "change", createRow(title, createPhases(phase)), details);
 }
 
@@ -170,6 +179,28 @@ export function createBuilds(status) {
   });
 }
 
+export function createPasses(passes) {
+  return createLimitedList(passes, MAX_LIST_LENGTH, ({ pass, finished, progress }) =>
+    createElement(
+      "div",
+      "",
+      createRow(
+        createText("name", `${pass.format}/${pass.name}`),
+        createText("value", finished ? "finished" : describeBackfill(progress)),
+      ),
+      createNote(
+        [
+          `${formatCount(progress.convertedRecordCount)} records`,
+          !finished && `about ${formatCount(progress.remainingRecordCount)} remain`,
+          !finished && progress.throttleReason,
+        ]
+          .filter(Boolean)
+          .join(" · "),
+      ),
+    ),
+  );
+}
+
 export function createNodes(nodes) {
   return nodes.map(({ kind, builds, registeredCount, expectedCount }) =>
     createRow(kind, createText("note", builds.join(", ")), createText("value", `${registeredCount} of ${expectedCount}`)),
@@ -181,6 +212,7 @@ export function createQueues(queues) {
     createRow(
       queue.queue,
       createText("note", `${formatCount(queue.deadLetterCount)} dead letters`),
+      createText("note", queue.consumerServices.length ? "" : "no running build consumes it"),
       createText("value", `${formatCount(queue.pendingCount)} pending`),
     ),
   );

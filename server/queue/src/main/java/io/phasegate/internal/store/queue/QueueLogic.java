@@ -1,6 +1,7 @@
 package io.phasegate.internal.store.queue;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.store.driver.QueueMethods;
@@ -79,6 +80,11 @@ final class QueueLogic implements ShardLogic {
         QueueMethods.DESCRIBE_QUEUES,
         DescribeQueuesRequest::getShard,
         (transaction, request) -> queue.describeQueues(transaction));
+  }
+
+  @Override
+  public boolean addsData(Message request) {
+    return request instanceof EnqueueRequest;
   }
 
   @Override

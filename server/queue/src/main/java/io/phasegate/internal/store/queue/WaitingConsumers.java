@@ -104,8 +104,9 @@ final class WaitingConsumers {
   }
 
   private void checkPartition(QueuePartition partition) {
-    readinessCheck
-        .apply(partition)
+    // The check throws once the shard has left this node.
+    CompletableFuture.completedFuture(partition)
+        .thenCompose(readinessCheck)
         .whenComplete(
             (readiness, error) -> {
               if (error != null) {

@@ -28,7 +28,7 @@ public final class GroupLog {
   private final LogIndex index;
   private final LogWriter writer;
   private final SegmentFiles files;
-  private final Executor loop;
+  private final SyncTrigger syncTrigger;
   private final NavigableMap<Long, LogWriter.Append> cache = new TreeMap<>();
   private long cachedBytes;
   private long commitIndex;
@@ -40,7 +40,7 @@ public final class GroupLog {
     this.index = index;
     this.writer = writer;
     this.files = files;
-    this.loop = loop;
+    this.syncTrigger = new SyncTrigger(writer, loop);
     this.commitIndex = index.getRecordedCommitIndex();
   }
 
@@ -125,6 +125,18 @@ public final class GroupLog {
     cacheEntry(appendRecord(LogRecord.newBuilder().setEntry(entry)));
   }
 
+  /**
+   * Lets the next entry wait for the fsync of another leader's entry. The caller must call {@link
+   * #syncPacedEntry} when a follower has answered, and in any case within a bounded time.
+   */
+  public void markNextEntryPaced() {
+    syncTrigger.markNextAppendPaced();
+  }
+
+  public void syncPacedEntry() {
+    syncTrigger.endDeferral();
+  }
+
   public void saveState(GroupState.Builder state) {
     appendRecord(LogRecord.newBuilder().setState(state));
   }
@@ -192,8 +204,7 @@ public final class GroupLog {
     LogWriter.Append append = writer.appendRecord(record);
     index.addRecord(record, append.location());
     synced = append.synced();
-    // The tasks that are already queued on the loop add their records to the same batch.
-    loop.execute(writer::startWriting);
+    syncTrigger.handleAppend();
     return append;
   }
 }

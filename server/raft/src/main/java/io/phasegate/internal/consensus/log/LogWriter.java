@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ final class LogWriter implements AutoCloseable {
   private final Environment environment;
   private final EventLoop loop;
   private final int segmentBytes;
+  private final AtomicLong urgentAppendCount = new AtomicLong();
   private final MeanDelay syncDelay = new MeanDelay();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private RecordLocation lastSynced = new RecordLocation(0, 0, 0);
@@ -83,6 +85,11 @@ final class LogWriter implements AutoCloseable {
     segmentRecordCount++;
     batch.add(append);
     return append;
+  }
+
+  /** Counts the appends that start a write themselves, of all groups. */
+  AtomicLong getUrgentAppendCount() {
+    return urgentAppendCount;
   }
 
   synchronized void startWriting() {

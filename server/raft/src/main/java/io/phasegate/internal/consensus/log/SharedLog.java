@@ -5,8 +5,10 @@ import io.phasegate.internal.consensus.protocol.GroupState;
 import io.phasegate.internal.consensus.protocol.LogRecord;
 import io.phasegate.internal.runtime.Disk;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 
@@ -15,6 +17,7 @@ public final class SharedLog implements AutoCloseable {
   private final SegmentFiles files;
   private final LogWriter writer;
   private final Map<Integer, LogIndex> indexes = new TreeMap<>();
+  private final Set<Integer> openGroupIds = new HashSet<>();
   private boolean intact;
   private int firstSegment;
 
@@ -41,14 +44,39 @@ public final class SharedLog implements AutoCloseable {
     writer = new LogWriter(files, extent, segmentBytes, environment);
   }
 
-  /** Returns the log of {@code groupId}. Call once for each group, from the opening thread. */
-  public GroupLog openGroup(int groupId, Executor loop) {
+  /**
+   * Returns the log of {@code groupId}, which must not be open. The log of an earlier assignment is
+   * discarded. Thread-safe.
+   */
+  public synchronized GroupLog openGroup(int groupId, long assignmentId, Executor loop) {
+    if (getAssignmentId(groupId) > assignmentId) {
+      throw new IllegalArgumentException(
+          "assignmentId=%d of group=%d is below storedAssignmentId=%d"
+              .formatted(assignmentId, groupId, getAssignmentId(groupId)));
+    }
+    openGroupIds.add(groupId);
     LogIndex index = getIndex(groupId);
     GroupLog log = new GroupLog(groupId, index, writer, files, loop);
-    if (index.hasGap()) {
+    if (log.getState().getAssignmentId() < assignmentId) {
+      log.resetLog(GroupState.newBuilder().setAssignmentId(assignmentId).setDataLost(true));
+    } else if (index.hasGap()) {
       log.resetLog(log.getState().toBuilder().setDataLost(true));
     }
     return log;
+  }
+
+  public synchronized int countOpenGroups() {
+    return openGroupIds.size();
+  }
+
+  /** Returns the assignment of the stored log of a group that is not open, or 0. Thread-safe. */
+  public synchronized long getAssignmentId(int groupId) {
+    return indexes.containsKey(groupId) ? getIndex(groupId).getState().getAssignmentId() : 0;
+  }
+
+  /** Call once the group's log is no longer used. Thread-safe. */
+  public synchronized void closeGroup(int groupId) {
+    openGroupIds.remove(groupId);
   }
 
   /** Returns the oldest segment. Confined to the thread that deletes segments. */
@@ -61,8 +89,9 @@ public final class SharedLog implements AutoCloseable {
     return writer.getLastSegment();
   }
 
-  /** Deletes the oldest segment, which every group must have released. */
+  /** Deletes the oldest segment, which every open group must have released. */
   public void deleteFirstSegment() {
+    forgetClosedGroups();
     files.recycleSegment(firstSegment);
     firstSegment++;
   }
@@ -84,6 +113,12 @@ public final class SharedLog implements AutoCloseable {
   public void close() {
     writer.close();
     files.close();
+  }
+
+  /** Their records may be in the deleted segment, so such a group reopens as one that lost data. */
+  private synchronized void forgetClosedGroups() {
+    indexes.keySet().retainAll(openGroupIds);
+    intact = false;
   }
 
   private LogIndex getIndex(int groupId) {

@@ -11,10 +11,12 @@ import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.Simulation;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,44 @@ final class SharedLogTest {
   private SimulatedDisk disk = new SimulatedDisk();
 
   @Test
+  void laterAssignmentStartsWithEmptyLogThatHasLostData() {
+    appendEntry(openLog().openGroup(1, 0, Runnable::run), 1, 1);
+
+    GroupLog log = openLog().openGroup(1, 7, Runnable::run);
+
+    assertThat(log.getLastIndex()).isZero();
+    assertThat(log.getState().getDataLost()).isTrue();
+    Entry entry = appendEntry(log, 1, 2);
+    assertThat(readEntries(openLog().openGroup(1, 7, Runnable::run))).containsExactly(entry);
+    assertThatThrownBy(() -> openLog().openGroup(1, 0, Runnable::run))
+        .hasMessageContaining("storedAssignmentId=7");
+  }
+
+  @Test
+  void pacedEntryWaitsForAnotherGroupsSyncOnlyIfThePreviousOneHadSuchAnAppend() {
+    SharedLog sharedLog = openLog();
+    GroupLog leader = sharedLog.openGroup(1, 0, Runnable::run);
+    GroupLog follower = sharedLog.openGroup(2, 0, Runnable::run);
+
+    assertThat(appendPacedEntry(leader)).isDone();
+    appendEntry(follower, 1, 1);
+    leader.syncPacedEntry();
+
+    CompletableFuture<Void> shared = appendPacedEntry(leader);
+    assertThat(shared).isNotDone();
+    appendEntry(follower, 2, 1);
+    assertThat(follower.whenSynced()).isSameAs(shared).isDone();
+    leader.syncPacedEntry();
+
+    CompletableFuture<Void> unshared = appendPacedEntry(leader);
+    assertThat(unshared).isNotDone();
+    leader.syncPacedEntry();
+    simulation.awaitResult(unshared);
+
+    assertThat(appendPacedEntry(leader)).isDone();
+  }
+
+  @Test
   void recoversIntactPrefixAfterRandomDamage() {
     List<Entry> entries = writeEntries();
     SimulatedDisk intactDisk = disk;
@@ -34,12 +74,12 @@ final class SharedLogTest {
       disk = intactDisk.createImage();
       damageSegment(new SplittableRandom(seed));
 
-      GroupLog log = openLog().openGroup(1, Runnable::run);
+      GroupLog log = openLog().openGroup(1, 0, Runnable::run);
       List<Entry> recovered = new ArrayList<>(readEntries(log));
       assertThat(recovered).as("seed=%d", seed).isEqualTo(entries.subList(0, recovered.size()));
 
       recovered.add(appendEntry(log, recovered.size() + 1, 2));
-      GroupLog reopened = openLog().openGroup(1, Runnable::run);
+      GroupLog reopened = openLog().openGroup(1, 0, Runnable::run);
       assertThat(readEntries(reopened)).as("seed=%d", seed).isEqualTo(recovered);
       assertThat(reopened.getState()).as("seed=%d", seed).isEqualTo(log.getState());
     }
@@ -51,7 +91,7 @@ final class SharedLogTest {
     DiskFile file = openLastSegment();
     file.truncate(file.getSize() - 1);
 
-    GroupLog log = openLog().openGroup(1, Runnable::run);
+    GroupLog log = openLog().openGroup(1, 0, Runnable::run);
 
     assertThat(log.getLastIndex()).isEqualTo(ENTRY_COUNT - 1);
     assertThat(log.getState().getDataLost()).isFalse();
@@ -62,7 +102,7 @@ final class SharedLogTest {
     writeEntries();
     openLastSegment().write(20, ByteBuffer.wrap(new byte[] {-1, -1}));
 
-    assertThat(openLog().openGroup(1, Runnable::run).getState().getDataLost()).isTrue();
+    assertThat(openLog().openGroup(1, 0, Runnable::run).getState().getDataLost()).isTrue();
   }
 
   @Test
@@ -78,9 +118,9 @@ final class SharedLogTest {
   void conflictingEntryReplacesSuffix() {
     List<Entry> entries = writeEntries();
 
-    Entry replacement = appendEntry(openLog().openGroup(1, Runnable::run), 2, 2);
+    Entry replacement = appendEntry(openLog().openGroup(1, 0, Runnable::run), 2, 2);
 
-    assertThat(readEntries(openLog().openGroup(1, Runnable::run)))
+    assertThat(readEntries(openLog().openGroup(1, 0, Runnable::run)))
         .containsExactly(entries.get(0), replacement);
   }
 
@@ -88,25 +128,25 @@ final class SharedLogTest {
   void relocatedEntriesSurviveDeletionOfTheirSegment() {
     List<Entry> entries = writeEntries();
     SharedLog sharedLog = openLog();
-    GroupLog log = sharedLog.openGroup(1, Runnable::run);
+    GroupLog log = sharedLog.openGroup(1, 0, Runnable::run);
 
     log.relocateEntries(sharedLog.getFirstSegment());
     simulation.awaitResult(log.whenSynced());
     sharedLog.deleteFirstSegment();
 
-    assertThat(readEntries(openLog().openGroup(1, Runnable::run))).isEqualTo(entries);
+    assertThat(readEntries(openLog().openGroup(1, 0, Runnable::run))).isEqualTo(entries);
   }
 
   @Test
   void ignoresStaleRecordsInRecycledFile() {
     writeEntries();
-    Entry replacement = appendEntry(openLog().openGroup(1, Runnable::run), 1, 2);
+    Entry replacement = appendEntry(openLog().openGroup(1, 0, Runnable::run), 1, 2);
     ByteString staleContents = disk.readFile(DIRECTORY.resolve("000000001.log"));
 
     disk.replaceFile(
         new SegmentFiles(disk, DIRECTORY).getPath(openLog().getLastSegment() + 1), staleContents);
 
-    assertThat(readEntries(openLog().openGroup(1, Runnable::run))).containsExactly(replacement);
+    assertThat(readEntries(openLog().openGroup(1, 0, Runnable::run))).containsExactly(replacement);
   }
 
   @Test
@@ -114,7 +154,7 @@ final class SharedLogTest {
     List<Entry> entries = new ArrayList<>(writeEntries());
     disk.replaceFile(DIRECTORY.resolve("spare"), ByteString.copyFromUtf8("?".repeat(8192)));
     SharedLog sharedLog = openLog();
-    GroupLog log = sharedLog.openGroup(1, Runnable::run);
+    GroupLog log = sharedLog.openGroup(1, 0, Runnable::run);
     int recycledSegment = sharedLog.getLastSegment() + 1;
 
     while (sharedLog.getLastSegment() < recycledSegment) {
@@ -123,7 +163,7 @@ final class SharedLogTest {
 
     ByteString contents = disk.readFile(new SegmentFiles(disk, DIRECTORY).getPath(recycledSegment));
     assertThat(contents.substring(4095, 4097).toStringUtf8()).isEqualTo("\0?");
-    assertThat(readEntries(openLog().openGroup(1, Runnable::run))).isEqualTo(entries);
+    assertThat(readEntries(openLog().openGroup(1, 0, Runnable::run))).isEqualTo(entries);
   }
 
   @Test
@@ -132,7 +172,7 @@ final class SharedLogTest {
 
     SharedLog.bootstrapLog(disk, DIRECTORY);
 
-    assertThat(readEntries(openLog().openGroup(1, Runnable::run))).isEqualTo(entries);
+    assertThat(readEntries(openLog().openGroup(1, 0, Runnable::run))).isEqualTo(entries);
   }
 
   private void damageSegment(SplittableRandom random) {
@@ -153,6 +193,13 @@ final class SharedLogTest {
     }
   }
 
+  private CompletableFuture<Void> appendPacedEntry(GroupLog log) {
+    log.markNextEntryPaced();
+    log.appendEntry(Entry.newBuilder().setIndex(log.getLastIndex() + 1).setTerm(1).build());
+    simulation.runFor(Duration.ofMillis(10));
+    return log.whenSynced();
+  }
+
   private SharedLog openLog() {
     return new SharedLog(simulation.startProcess("host"), disk, DIRECTORY, 1024);
   }
@@ -163,7 +210,7 @@ final class SharedLogTest {
 
   private List<Entry> writeEntries() {
     SharedLog.bootstrapLog(disk, DIRECTORY);
-    GroupLog log = openLog().openGroup(1, Runnable::run);
+    GroupLog log = openLog().openGroup(1, 0, Runnable::run);
     List<Entry> entries =
         IntStream.rangeClosed(1, ENTRY_COUNT)
             .mapToObj(index -> appendEntry(log, index, 1))

@@ -3,9 +3,11 @@ package io.phasegate.internal.store.replicated;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.internal.consensus.Checksums;
+import io.phasegate.internal.rpc.BackgroundThreads;
 import io.phasegate.internal.store.replicated.protocol.PackedConversion;
 import io.phasegate.internal.store.replicated.protocol.PackedPage;
 import io.phasegate.internal.store.replicated.protocol.PackedStaging;
+import io.phasegate.internal.store.replicated.protocol.StagedRange;
 import io.phasegate.internal.store.replicated.storage.AttachmentStorage;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -35,6 +37,7 @@ record AttachedPages(PackedConversion command, ByteString data) {
           .setLength(value.size())
           .setChecksum(Checksums.computeCrc32c(value));
       value.copyTo(data);
+      BackgroundThreads.yieldIfDue();
     }
     return new AttachedPages(command.build(), UnsafeByteOperations.unsafeWrap(data.array()));
   }
@@ -64,5 +67,13 @@ record AttachedPages(PackedConversion command, ByteString data) {
       AttachmentStorage.createReferences(transaction.getState().getAttachment(attachmentId), values)
           .forEach(put -> transaction.put(put.key(), put.value()));
     }
+  }
+
+  /**
+   * Returns the size of the whole copy's missing pages, from the {@code batchBytes} of one batch.
+   */
+  static long estimateRemainingBytes(PackedStaging batch, int batchBytes) {
+    long recordCount = batch.getRangesList().stream().mapToLong(StagedRange::getRecordCount).sum();
+    return batch.getUnstagedRecordCount() * batchBytes / Math.max(1, recordCount);
   }
 }

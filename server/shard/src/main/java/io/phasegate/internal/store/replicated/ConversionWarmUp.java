@@ -5,9 +5,9 @@ import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.phasegate.internal.consensus.protocol.Attachment;
 import io.phasegate.internal.rpc.RpcMethod;
-import io.phasegate.internal.spi.ScannedPages;
 import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.internal.store.driver.StoreMethods;
+import io.phasegate.internal.store.driver.StoredGroups;
 import io.phasegate.internal.store.replicated.protocol.PackedConversion;
 import io.phasegate.internal.store.replicated.storage.BufferedStorage;
 import io.phasegate.internal.store.replicated.storage.KeyValueStorage;
@@ -19,7 +19,6 @@ import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RaiseFenceRequest;
-import io.phasegate.protocol.RecordPage;
 import io.phasegate.protocol.RecordSelection;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanRequest;
@@ -27,6 +26,7 @@ import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.StagedPage;
 import io.phasegate.protocol.StagingTarget;
 import io.phasegate.protocol.VersionLayout;
 import java.util.ArrayList;
@@ -102,11 +102,13 @@ final class ConversionWarmUp {
               ScanRequest.newBuilder()
                   .setHeader(header)
                   .setSelection(RecordSelection.UNSTAGED_RECORDS)
-                  .setMaxBytes(1));
+                  .setAcceptsStoredGroups(true)
+                  .setRange(
+                      LocatorRanges.createRange(
+                          ByteString.EMPTY, ByteString.copyFrom(Keys.encodeLong(index + 1))))
+                  .setMaxBytes(Integer.MAX_VALUE));
       ScannedRecord staged =
-          ScannedPages.parsePages(scan).getRecords(0).toBuilder()
-              .setEnvelope(createEnvelope(2))
-              .build();
+          StoredGroups.listRecords(scan).get(0).toBuilder().setEnvelope(createEnvelope(2)).build();
       stagedCount +=
           applyBatch(
               ConvertRequest.newBuilder()
@@ -114,8 +116,11 @@ final class ConversionWarmUp {
                   .setFormat(FORMAT)
                   .setScanToken(scan.getScanToken())
                   .setStagingTarget(target)
-                  .setStagedRecords(
-                      RecordPage.newBuilder().addRecords(staged).build().toByteString()));
+                  .addStagedPages(
+                      StagedPage.newBuilder()
+                          .setLastLocator(staged.getLocator())
+                          .setRecordCount(1)
+                          .setFrame(PageFormat.encodeRecords(List.of(staged)))));
     }
     return stagedCount;
   }

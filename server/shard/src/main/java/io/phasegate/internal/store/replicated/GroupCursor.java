@@ -1,11 +1,8 @@
 package io.phasegate.internal.store.replicated;
 
-import com.google.protobuf.ByteString;
-import io.phasegate.internal.spi.Locators;
 import io.phasegate.internal.store.replicated.protocol.PackedRecords;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScannedRecord;
-import java.util.Optional;
 
 /** Reads the records of one version group in a range. A record key hides the copy in a page. */
 final class GroupCursor implements AutoCloseable {
@@ -55,25 +52,6 @@ final class GroupCursor implements AutoCloseable {
   ScannedRecord consumeRecord() {
     consumedCount++;
     return getRecord();
-  }
-
-  /**
-   * Consumes the page that starts with the current record, if it ends before {@code end} and before
-   * the next record key. The cursor is then at the page's last record.
-   */
-  Optional<SerializedRecords> consumeWholePage(ByteString end) {
-    SerializedRecords page = order > 0 ? pages.findWholePage().orElse(null) : null;
-    if (page == null) {
-      return Optional.empty();
-    }
-    ByteString last = page.get(page.size() - 1).getLocator();
-    if (!Locators.isBeforeEnd(last, end)
-        || (keyRemains && !Locators.isBeforeEnd(last, keys.getRecord().getLocator()))) {
-      return Optional.empty();
-    }
-    pages.skipToEntryEnd();
-    consumedCount += page.size();
-    return Optional.of(page);
   }
 
   PackedRecords describeConsumedRecords() {

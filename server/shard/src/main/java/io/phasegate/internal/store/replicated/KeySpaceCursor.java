@@ -5,7 +5,6 @@ import io.phasegate.internal.store.replicated.storage.Cursor;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScannedRecord;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** Reads the records in a range from either the pages or the record keys of one version group. */
@@ -63,20 +62,6 @@ final class KeySpaceCursor implements AutoCloseable {
 
   ScannedRecord getRecord() {
     return record;
-  }
-
-  /** Returns the page that starts with the current record, if all of it is in the range. */
-  Optional<SerializedRecords> findWholePage() {
-    // A page that the range's end divides is a sublist.
-    return index == 0 && records instanceof SerializedRecords page
-        ? Optional.of(page)
-        : Optional.empty();
-  }
-
-  /** Moves to the last record of the current storage entry. */
-  void skipToEntryEnd() {
-    index = records.size() - 1;
-    record = records.get(index);
   }
 
   /** Returns whether the current record is the last one of its storage entry. */

@@ -15,6 +15,11 @@ final class LocatorRanges {
     return ranges.equals(List.of(LocatorRange.getDefaultInstance()));
   }
 
+  static boolean containsLocator(LocatorRange range, ByteString locator) {
+    return LocatorSpan.ORDER.compare(locator, range.getStart()) >= 0
+        && Locators.isBeforeEnd(locator, range.getEnd());
+  }
+
   /** Returns the first part of {@code bounds} that {@code ranges} do not cover. */
   static Optional<LocatorRange> findFirstGap(List<LocatorRange> ranges, LocatorRange bounds) {
     ByteString start = bounds.getStart();

@@ -1,5 +1,6 @@
 package io.phasegate.internal.store.replicated;
 
+import static io.phasegate.internal.store.driver.PageCompression.PAGE_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -18,11 +19,6 @@ import java.util.stream.Stream;
 
 /** Packs records into compressed pages, and decodes them. */
 final class PageCodec {
-  /**
-   * Larger pages compress better; a point read decompresses, and a deletion unpacks, a whole page.
-   */
-  static final int PAGE_BYTES = 8 << 10;
-
   /** Bounds the passes over one batch. */
   static final int MAX_GROUP_COUNT = 256;
 

@@ -2,15 +2,14 @@ package io.phasegate.internal.store.replicated;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.rpc.BackgroundThreads;
+import io.phasegate.internal.store.driver.PageCompression;
 import io.phasegate.internal.store.replicated.protocol.PackedRecords;
 import io.phasegate.protocol.LocatorRange;
-import io.phasegate.protocol.RecordPage;
-import io.phasegate.protocol.ScannedPage;
 import io.phasegate.protocol.ScannedRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.PriorityQueue;
 
 /**
@@ -75,7 +74,9 @@ public final class RecordCursor implements AutoCloseable {
   List<ScannedRecord> readBatch(int maxBytes, int recordKeyBytes) {
     long remainingBytes = Math.min(Integer.toUnsignedLong(maxBytes), Limits.MAX_BATCH_BYTES / 2);
     long alignmentBytes =
-        Math.min(2 * PageCodec.PAGE_BYTES, (long) (PAGE_ALIGNMENT_SHARE * (double) remainingBytes));
+        Math.min(
+            2 * PageCompression.PAGE_BYTES,
+            (long) (PAGE_ALIGNMENT_SHARE * (double) remainingBytes));
     List<ScannedRecord> records = new ArrayList<>();
     while (hasNext()
         && (records.isEmpty() || (remainingBytes > 0 && records.size() < MAX_BATCH_RECORD_COUNT))) {
@@ -83,6 +84,7 @@ public final class RecordCursor implements AutoCloseable {
       remainingBytes -= heads.element().isAtRecordKey() ? recordKeyBytes : 0;
       ScannedRecord record = readNext();
       records.add(record);
+      BackgroundThreads.yieldIfDue();
       remainingBytes -=
           RECORD_OVERHEAD_BYTES
               + record.getLocator().size()
@@ -92,47 +94,6 @@ public final class RecordCursor implements AutoCloseable {
       }
     }
     return records;
-  }
-
-  /**
-   * Like {@link #readBatch(int)}, but returns a stored page as it is, unless another record or a
-   * tombstone lies in it.
-   */
-  List<ScannedPage> readPages(int maxBytes) {
-    long remainingBytes =
-        Math.max(1, Math.min(Integer.toUnsignedLong(maxBytes), Limits.MAX_BATCH_BYTES / 4));
-    List<ScannedPage> pages = new ArrayList<>();
-    RecordPage.Builder parsed = RecordPage.newBuilder();
-    // A batch that is smaller than a page, as under a low rate limit, must not become one page.
-    boolean readsWholePages = remainingBytes >= PageCodec.PAGE_BYTES;
-    while (remainingBytes > 0 && hasNext()) {
-      GroupCursor source = heads.remove();
-      Optional<SerializedRecords> wholePage =
-          readsWholePages ? source.consumeWholePage(getNextLocator()) : Optional.empty();
-      if (wholePage.isPresent()) {
-        movePage(parsed, pages);
-        pages.add(wholePage.get().toPage());
-        remainingBytes -= pages.get(pages.size() - 1).getRecords().size();
-      } else {
-        ScannedRecord record = source.consumeRecord();
-        parsed.addRecords(record);
-        remainingBytes -= record.getSerializedSize();
-      }
-      advanceSource(source);
-    }
-    movePage(parsed, pages);
-    return pages;
-  }
-
-  private static void movePage(RecordPage.Builder parsed, List<ScannedPage> pages) {
-    if (parsed.getRecordsCount() > 0) {
-      pages.add(
-          ScannedPage.newBuilder()
-              .setRecords(parsed.build().toByteString())
-              .setRecordCount(parsed.getRecordsCount())
-              .build());
-      parsed.clear();
-    }
   }
 
   /** Returns the number of consumed records of each group that had any. */

@@ -1,6 +1,7 @@
 package io.phasegate.internal.store.replicated;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.internal.store.driver.PageCompression;
 import io.phasegate.internal.store.replicated.protocol.PackedPage;
 import io.phasegate.internal.store.replicated.protocol.PackedRecords;
 import io.phasegate.internal.store.replicated.storage.Cursor;
@@ -83,7 +84,7 @@ final class RecordPages {
   boolean tryInsert(PackedRecords packed) {
 
     if (changed
-        || packed.getRecordBytes() < PageCodec.PAGE_BYTES / 2
+        || packed.getRecordBytes() < PageCompression.PAGE_BYTES / 2
         || !tryReserveSpan(LocatorSpan.fromRecords(group.getFormat(), packed))) {
       return false;
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.consensus.CommandOrigin;
 import io.phasegate.internal.store.driver.protocol.HistoryPositionRequest;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
@@ -12,6 +13,7 @@ import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.DescribeQueuesRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FinishRestoreRequest;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListPendingWorkRequest;
@@ -42,6 +44,7 @@ final class RequestHeaders {
           ConfirmProposalRequest.getDescriptor(),
           CountVersionsRequest.getDescriptor(),
           DescribeQueuesRequest.getDescriptor(),
+          FinishRestoreRequest.getDescriptor(),
           ListSettledRangesRequest.getDescriptor(),
           HistoryPositionRequest.getDescriptor(),
           InspectRecordRequest.getDescriptor(),
@@ -58,6 +61,12 @@ final class RequestHeaders {
           SplitRangeRequest.getDescriptor());
 
   private RequestHeaders() {}
+
+  static CommandOrigin getOrigin(@Nullable RequestHeader header) {
+    return header == null
+        ? CommandOrigin.NONE
+        : new CommandOrigin(header.getServiceId(), header.getSessionId());
+  }
 
   /**
    * Returns null if the request's type is unfenced, or has an optional header that is unset. Any

@@ -2,7 +2,6 @@ package io.phasegate.internal.store.replicated;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import io.phasegate.protocol.ScannedPage;
 import io.phasegate.protocol.ScannedRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,14 +51,6 @@ final class SerializedRecords extends AbstractList<ScannedRecord> implements Ran
     } catch (IOException e) {
       throw new UncheckedIOException("malformed record at index=" + index + " of a page", e);
     }
-  }
-
-  ScannedPage toPage() {
-    return ScannedPage.newBuilder()
-        .setRecords(page)
-        .setDefaultRevision(defaultRevision)
-        .setRecordCount(size())
-        .build();
   }
 
   @Override

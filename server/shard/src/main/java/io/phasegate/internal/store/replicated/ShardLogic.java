@@ -1,6 +1,7 @@
 package io.phasegate.internal.store.replicated;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RepairRecordRequest;
 import java.util.Optional;
@@ -12,6 +13,11 @@ public interface ShardLogic {
 
   /** Returns the row key or message ID of the existing record at {@code locator}. */
   String describeLocator(ShardTransaction transaction, String format, ByteString locator);
+
+  /** Returns whether the write {@code request} needs disk space, and so a full shard refuses it. */
+  default boolean addsData(Message request) {
+    return false;
+  }
 
   /** Returns the locators of the records that cannot wait for a swap, and so are never staged. */
   default Optional<LocatorRange> findUnstageableRange() {

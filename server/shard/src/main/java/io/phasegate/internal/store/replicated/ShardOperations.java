@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
+import io.phasegate.internal.consensus.CommandOrigin;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcHandlers;
@@ -21,17 +22,19 @@ import io.phasegate.internal.store.driver.protocol.HistoryPositionRequest;
 import io.phasegate.internal.store.replicated.protocol.PackedConversion;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
 import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.CheckFenceRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FinishRestoreRequest;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryStateRequest;
 import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RequestHeader;
-import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
@@ -43,10 +46,11 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves RPC methods with functions of a {@link ShardTransaction}, which run on the shard's loop
@@ -62,6 +66,8 @@ public final class ShardOperations {
   private final Executor backgroundExecutor;
   private final RequestObserver observer;
   private final Map<Integer, ShardStateMachine.CommandHandler> commandHandlers = new HashMap<>();
+  private IntConsumer resumptionCheck = shard -> {};
+  private Predicate<Message> addsData = request -> false;
 
   ShardOperations(
       RpcHandlers handlers,
@@ -76,6 +82,11 @@ public final class ShardOperations {
     this.observer = observer;
   }
 
+  /** Sets a check that throws if this node must not end the suspension of a shard. */
+  void setResumptionCheck(IntConsumer check) {
+    resumptionCheck = check;
+  }
+
   /** Serves a linearizable read. */
   public <Q extends Message, R extends MessageLite> void addRead(
       RpcMethod<Q, R> method,
@@ -83,6 +94,18 @@ public final class ShardOperations {
       BiFunction<ShardTransaction, Q, R> operation) {
     handlers.registerRead(
         method, (peer, request) -> runRead(shardOf.applyAsInt(request), request, operation));
+  }
+
+  /** Like {@link #addRead}, with a lower latency. {@code operation} must have no side effect. */
+  public <Q extends Message, R extends MessageLite> void addSpeculativeRead(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> shardOf,
+      BiFunction<ShardTransaction, Q, R> operation) {
+    handlers.registerRead(
+        method,
+        (peer, request) ->
+            admitRead(shardOf.applyAsInt(request), request)
+                .readSpeculatively(transaction -> runFenced(transaction, request, operation)));
   }
 
   /**
@@ -120,7 +143,7 @@ public final class ShardOperations {
     handlers.register(
         method,
         (peer, request) ->
-            runWrite(method, request, shardOf.applyAsInt(request), findHeader(request))
+            runWrite(method, request, shardOf.applyAsInt(request), request)
                 .thenApply(
                     response -> {
                       successListener.accept(request, response);
@@ -141,9 +164,10 @@ public final class ShardOperations {
                 method,
                 request,
                 shardOf.applyAsInt(request),
-                findHeader(request),
+                request,
                 () -> ShardCommands.wrapRequest(request),
-                replica -> replica.writeUrgently(method, ShardCommands.wrapRequest(request))));
+                (replica, origin) ->
+                    replica.writeUrgently(method, ShardCommands.wrapRequest(request))));
   }
 
   private <Q extends Message, R extends MessageLite> void addCommand(
@@ -187,9 +211,7 @@ public final class ShardOperations {
           Q request = Messages.parseMessage(method.requestParser(), wrapped.getRequest());
           return scheduler.apply(
               request,
-              () ->
-                  runWrite(
-                      wrappedMethod, wrapped, shardOf.applyAsInt(request), findHeader(request)));
+              () -> runWrite(wrappedMethod, wrapped, shardOf.applyAsInt(request), request));
         });
   }
 
@@ -213,7 +235,7 @@ public final class ShardOperations {
               wrappedMethod,
               wrapped,
               shardOf.applyAsInt(request),
-              findHeader(request),
+              request,
               () ->
                   ShardCommands.wrapPackedRequest(
                       wrapped.toBuilder()
@@ -223,6 +245,7 @@ public final class ShardOperations {
   }
 
   void addFencedStoreOperations(ShardLogic logic) {
+    addsData = logic::addsData;
     RepairOperations repairs = new RepairOperations(logic);
     addWrite(StoreMethods.RAISE_FENCE, RaiseFenceRequest::getShard, ControlOperations::raiseFence);
     addWrite(
@@ -234,7 +257,8 @@ public final class ShardOperations {
     addRead(
         StoreMethods.COUNT_VERSIONS,
         CountVersionsRequest::getShard,
-        BackfillOperations::countVersions);
+        (transaction, request) ->
+            BackfillOperations.countVersions(restrictStaging(transaction, logic), request));
     addBackgroundRead(
         StoreMethods.SPLIT_RANGE, SplitRangeRequest::getShard, BackfillOperations::prepareSplit);
     addBackgroundRead(
@@ -258,7 +282,20 @@ public final class ShardOperations {
         SuspendShardRequest::getShard,
         (transaction, request) -> RecoveryOperations.suspendShard(transaction));
     addWrite(
-        StoreMethods.RESUME_SHARD, ResumeShardRequest::getShard, RecoveryOperations::resumeShard);
+        StoreMethods.FINISH_RESTORE,
+        FinishRestoreRequest::getShard,
+        RecoveryOperations::finishRestore);
+    addWrite(
+        StoreMethods.RESUME_SHARD,
+        request -> {
+          resumptionCheck.accept(request.getShard());
+          return request.getShard();
+        },
+        RecoveryOperations::resumeShard);
+    addRead(
+        StoreMethods.CHECK_FENCE,
+        CheckFenceRequest::getShard,
+        (transaction, request) -> Empty.getDefaultInstance());
     addRead(StoreMethods.INSPECT_RECORD, InspectRecordRequest::getShard, repairs::inspectRecord);
     addWrite(StoreMethods.REPAIR_RECORD, RepairRecordRequest::getShard, repairs::repairRecord);
     addRead(
@@ -272,11 +309,11 @@ public final class ShardOperations {
   }
 
   /**
-   * Throws OVERLOADED if {@code shard} is close to refusing writes. Otherwise the reads that
-   * precede writes would fill its loop, and their writes would then be refused.
+   * Throws OVERLOADED if {@code shard} is close to refusing the sender's writes. Otherwise the
+   * reads that precede writes would fill its loop, and their writes would then be refused.
    */
-  public void checkWriteCapacity(int shard) {
-    if (replicas.apply(shard).group().isCongested()) {
+  public void checkWriteCapacity(int shard, RequestHeader header) {
+    if (replicas.apply(shard).group().isCongested(RequestHeaders.getOrigin(header))) {
       throw new PhasegateException(
           ErrorCode.OVERLOADED, "shard=" + shard + " has too many pending writes");
     }
@@ -285,32 +322,53 @@ public final class ShardOperations {
   /** Runs a linearizable read on {@code shard}, or fails if this node is not its leader. */
   public <Q extends Message, T> CompletableFuture<T> runRead(
       int shard, Q request, BiFunction<ShardTransaction, Q, T> operation) {
+    return admitRead(shard, request)
+        .read(transaction -> runFenced(transaction, request, operation));
+  }
+
+  /**
+   * Like {@link #runRead}, for a result that may be outdated, because a later write verifies it.
+   */
+  public <Q extends Message, T> CompletableFuture<T> runUnconfirmedRead(
+      int shard, Q request, BiFunction<ShardTransaction, Q, T> operation) {
+    return admitRead(shard, request)
+        .readUnconfirmed(transaction -> runFenced(transaction, request, operation));
+  }
+
+  private ShardReplica admitRead(int shard, Message request) {
     ShardReplica replica = replicas.apply(shard);
     observer.recordRequest(findHeader(request));
     RecoveryOperations.checkConfirmed(replica, request);
-    return replica.read(transaction -> runFenced(transaction, request, operation));
+    return replica;
   }
 
   private <R extends MessageLite> CompletableFuture<R> runCommand(
       RpcMethod<?, R> method,
       MessageLite request,
       int shard,
-      @Nullable RequestHeader header,
+      Message content,
       Supplier<ShardCommand.Builder> command) {
     return runCommand(
-        method, request, shard, header, command, replica -> replica.write(method, command.get()));
+        method,
+        request,
+        shard,
+        content,
+        command,
+        (replica, origin) -> replica.write(method, command.get(), origin));
   }
 
+  /** {@code content} is {@code request} without the wrapper of a deduplicated write. */
   @SuppressWarnings("unchecked") // The command handler of a method returns its response type.
   private <R extends MessageLite> CompletableFuture<R> runCommand(
       RpcMethod<?, R> method,
       MessageLite request,
       int shard,
-      @Nullable RequestHeader header,
+      Message content,
       Supplier<ShardCommand.Builder> command,
-      Function<ShardReplica, CompletableFuture<MessageLite>> writer) {
+      BiFunction<ShardReplica, CommandOrigin, CompletableFuture<MessageLite>> writer) {
     ShardReplica replica = replicas.apply(shard);
     Limits.checkSize("requestBytes", request.getSerializedSize(), Limits.MAX_BATCH_BYTES);
+    RequestHeader header = findHeader(content);
     observer.recordRequest(header);
     RecoveryOperations.checkConfirmed(replica, request);
     if (header != null && replica.isStale(header)) {
@@ -324,17 +382,21 @@ public final class ShardOperations {
                   handler.applyRequest(
                       transaction, ShardCommands.decodeRequest(command.get().build())));
     }
+    if (addsData.test(content)) {
+      replica.group().checkDiskSpace();
+    }
     // Encoding a large batch would delay the foreground requests of this I/O thread.
     Executor executor =
         method.priority() == Priority.BACKGROUND ? backgroundExecutor : Runnable::run;
     return (CompletableFuture<R>)
-        CompletableFuture.supplyAsync(() -> writer.apply(replica), executor)
+        CompletableFuture.supplyAsync(
+                () -> writer.apply(replica, RequestHeaders.getOrigin(header)), executor)
             .thenCompose(response -> response);
   }
 
   private <R extends MessageLite> CompletableFuture<R> runWrite(
-      RpcMethod<?, R> method, MessageLite request, int shard, @Nullable RequestHeader header) {
-    return runCommand(method, request, shard, header, () -> ShardCommands.wrapRequest(request));
+      RpcMethod<?, R> method, MessageLite request, int shard, Message content) {
+    return runCommand(method, request, shard, content, () -> ShardCommands.wrapRequest(request));
   }
 
   private <C extends Message, R extends MessageLite> void addDeduplicatedCommand(
@@ -378,9 +440,9 @@ public final class ShardOperations {
                   method,
                   request,
                   request.getShard(),
-                  request.getHeader(),
+                  request,
                   () -> ShardCommands.wrapPackedRequest(Conversions.packRequest(request)),
-                  replica -> replica.writeConversion(Conversions.packRequest(request)))
+                  (replica, origin) -> replica.writeConversion(Conversions.packRequest(request)))
               .thenApply(response -> response.toBuilder().setLagMillis(lagMillis).build());
         });
   }

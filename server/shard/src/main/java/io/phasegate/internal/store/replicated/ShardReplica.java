@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.consensus.CommandOrigin;
+import io.phasegate.internal.consensus.LocalReplicas;
 import io.phasegate.internal.consensus.RaftGroup;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.store.driver.StoreMethods;
 import io.phasegate.internal.store.replicated.protocol.PackedConversion;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
+import io.phasegate.internal.store.replicated.storage.KeyValueStorage;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RequestHeader;
@@ -23,13 +26,30 @@ import org.slf4j.LoggerFactory;
 /** The local replica of one shard. Thread-safe. */
 record ShardReplica(
     Environment environment,
+    KeyValueStorage storage,
     LeaderClocks clocks,
     ShardStateMachine stateMachine,
-    RaftGroup<CompletableFuture<MessageLite>> group) {
+    RaftGroup<CompletableFuture<MessageLite>> group)
+    implements LocalReplicas.OpenReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
+  @Override
+  public void closeStorage() {
+    storage.close();
+  }
 
   <T> CompletableFuture<T> read(Function<ShardTransaction, T> query) {
     return group.readLinearizable(() -> runQuery(query));
+  }
+
+  /** See {@link RaftGroup#readSpeculatively}. */
+  <T> CompletableFuture<T> readSpeculatively(Function<ShardTransaction, T> query) {
+    return group.readSpeculatively(() -> runQuery(query));
+  }
+
+  /** Like {@link #read}, without the round trip to a peer, except to confirm a failure. */
+  <T> CompletableFuture<T> readUnconfirmed(Function<ShardTransaction, T> query) {
+    return group.readUnconfirmed(() -> runQuery(query)).exceptionallyCompose(error -> read(query));
   }
 
   /**
@@ -86,20 +106,28 @@ record ShardReplica(
     return callStorage(stateMachine::getLagMillis);
   }
 
-  CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
-    return write(method, request, method.priority());
+  CompletableFuture<MessageLite> write(
+      RpcMethod<?, ?> method, ShardCommand.Builder request, CommandOrigin origin) {
+    return write(method, request, method.priority(), origin);
   }
 
   /** Writes ahead of a backlog, which would delay or refuse the request. */
   CompletableFuture<MessageLite> writeUrgently(
       RpcMethod<?, ?> method, ShardCommand.Builder request) {
-    return write(method, request, group.hasBacklog() ? Priority.CONTROL : method.priority());
+    return write(
+        method,
+        request,
+        group.hasBacklog() ? Priority.CONTROL : method.priority(),
+        CommandOrigin.NONE);
   }
 
   private CompletableFuture<MessageLite> write(
-      RpcMethod<?, ?> method, ShardCommand.Builder request, Priority priority) {
+      RpcMethod<?, ?> method,
+      ShardCommand.Builder request,
+      Priority priority,
+      CommandOrigin origin) {
     return group
-        .proposeCommand(encodeCommand(method, request), priority)
+        .proposeCommand(encodeCommand(method, request), priority, origin)
         .thenCompose(result -> result);
   }
 
@@ -109,8 +137,11 @@ record ShardReplica(
    */
   CompletableFuture<MessageLite> writeConversion(PackedConversion conversion) {
     RpcMethod<?, ?> method = StoreMethods.CONVERT_RECORDS;
+    if (!conversion.hasStaging()) {
+      group.checkDiskSpace();
+    }
     if (!AttachedPages.hasStagedPages(conversion)) {
-      return write(method, ShardCommands.wrapPackedRequest(conversion));
+      return write(method, ShardCommands.wrapPackedRequest(conversion), CommandOrigin.NONE);
     }
     long attachmentId = environment.nextRandomLong() | 1;
     AttachedPages pages = AttachedPages.detachPages(conversion, attachmentId);
@@ -118,7 +149,8 @@ record ShardReplica(
         .proposeWithAttachment(
             encodeCommand(method, ShardCommands.wrapPackedRequest(pages.command())),
             attachmentId,
-            pages.data())
+            pages.data(),
+            AttachedPages.estimateRemainingBytes(conversion.getStaging(), pages.data().size()))
         .exceptionally(
             error -> {
               PhasegateException failure = PhasegateException.from(error);

@@ -1,6 +1,7 @@
 package io.phasegate.internal.store.replicated;
 
 import io.phasegate.internal.consensus.protocol.Attachment;
+import io.phasegate.internal.protocol.ClusterVersion;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
@@ -20,9 +21,9 @@ import java.util.Map;
 final class ShardState {
   /**
    * The version of the storage keys, values and log commands. Data of an older version is also
-   * valid in this one.
+   * valid in this one. It no longer rises: a later change is a {@link ClusterVersion} of the fence.
    */
-  static final int LAYOUT_VERSION = 5;
+  static final int LAYOUT_VERSION = 6;
 
   private static final int MIN_LAYOUT_VERSION = 2;
 
@@ -43,6 +44,9 @@ final class ShardState {
 
   /** That of the entry that was applied last, or is being applied. */
   private volatile int recoveryId;
+
+  /** Whether that recovery began on a copy of a data directory. */
+  private volatile boolean isRestore;
 
   private List<Attachment> attachments = List.of();
   private long writerId;
@@ -118,13 +122,21 @@ final class ShardState {
     return recoveryId;
   }
 
-  void setRecoveryId(int recoveryId) {
+  void setRecoveryId(int recoveryId, boolean isRestore) {
+    this.isRestore = isRestore;
     this.recoveryId = recoveryId;
   }
 
   /** Thread-safe. */
   boolean isSuspended() {
     return recoveryId != control.getRecoveryId() || control.getSuspended();
+  }
+
+  /** The coordinator suspends only a shard whose replicas were all restored. Thread-safe. */
+  boolean hasUnfinishedRestore() {
+    ShardControlState current = control;
+    return (current.getSuspended() || (isRestore && recoveryId != current.getRecoveryId()))
+        && !(current.hasFinishedRestoreId() && current.getFinishedRestoreId() == recoveryId);
   }
 
   /** Sets the attachments of the entry that is applied next. */

@@ -11,6 +11,8 @@ import io.phasegate.internal.store.replicated.protocol.MonotonicTime;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
 import io.phasegate.internal.store.replicated.storage.KeyValueStorage;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +20,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies a shard's log to its storage. Each command is one atomic write, so a crash can leave an
@@ -25,6 +30,8 @@ import java.util.function.Consumer;
  * command's result is a completed future of its response or its refusal.
  */
 final class ShardStateMachine implements StateMachine<CompletableFuture<MessageLite>> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardStateMachine.class);
+
   /** The replicas of this layout skipped a command that a defect made fail. A replay must too. */
   private static final int LAST_LAYOUT_WITH_SKIPPED_DEFECTS = 2;
 
@@ -36,36 +43,57 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   private final KeyValueStorage storage;
   private final Map<Integer, CommandHandler> handlersByMethodId;
   private final Consumer<MonotonicTime> readingListener;
-  private volatile ShardState state;
+  private final Consumer<FleetState> fenceCheck;
+
+  /** Null until the storage has been readable. */
+  private volatile @Nullable ShardState loadedState;
 
   ShardStateMachine(KeyValueStorage storage, Map<Integer, CommandHandler> handlersByMethodId) {
-    this(storage, handlersByMethodId, reading -> {});
+    this(storage, handlersByMethodId, reading -> {}, fence -> {});
   }
 
-  /** {@code readingListener} receives the leader's clock reading of each applied command. */
+  /**
+   * Loads the state of {@code storage}.
+   *
+   * @param readingListener receives the leader's clock reading of each applied command
+   * @param fenceCheck throws if this build cannot apply commands under a fence
+   */
   ShardStateMachine(
       KeyValueStorage storage,
       Map<Integer, CommandHandler> handlersByMethodId,
-      Consumer<MonotonicTime> readingListener) {
+      Consumer<MonotonicTime> readingListener,
+      Consumer<FleetState> fenceCheck) {
+    this.fenceCheck = fenceCheck;
     this.readingListener = readingListener;
     this.storage = storage;
     this.handlersByMethodId = handlersByMethodId;
-    this.state = new ShardState(storage);
+    try {
+      storage.checkHealth();
+      loadedState = loadState();
+    } catch (UncheckedIOException e) {
+      // getState fails in its place, and the replica then reopens the storage.
+      LOGGER.warn("The shard's storage is not readable at the start", e);
+    }
   }
 
   /** Thread-safe. */
   long getFenceEpoch() {
-    return state.getControl().getFence().getEpoch();
+    return getFence().getEpoch();
   }
 
   /** Thread-safe. */
   boolean hasClusterId() {
-    return state.getControl().getFence().getCluster().getId() != 0;
+    return getFence().getCluster().getId() != 0;
   }
 
   /** Thread-safe. */
   boolean isSuspended() {
-    return state.isSuspended();
+    return loadedState != null && getState().isSuspended();
+  }
+
+  /** Thread-safe. */
+  String describeSuspension() {
+    return RecoveryOperations.describeSuspension(getState());
   }
 
   /** Thread-safe. */
@@ -74,22 +102,22 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   }
 
   ShardTransaction beginTransaction(long wallClockMillis) {
-    return new ShardTransaction(state, wallClockMillis);
+    return new ShardTransaction(getState(), wallClockMillis);
   }
 
   @Override
   public long loadAppliedIndex() {
-    return state.getProgress().getAppliedIndex();
+    return getState().getProgress().getAppliedIndex();
   }
 
   @Override
   public int loadRecoveryId() {
-    return (int) state.getControl().getRecoveryId();
+    return (int) getState().getControl().getRecoveryId();
   }
 
   @Override
-  public void setRecoveryId(int recoveryId) {
-    state.setRecoveryId(recoveryId);
+  public void setRecoveryId(int recoveryId, boolean isRestore) {
+    getState().setRecoveryId(recoveryId, isRestore);
   }
 
   @Override
@@ -99,7 +127,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
 
   @Override
   public void setAttachments(List<Attachment> attachments) {
-    state.setAttachments(attachments);
+    getState().setAttachments(attachments);
   }
 
   @Override
@@ -107,7 +135,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
       long index,
       List<ByteString> commands,
       Consumer<CompletableFuture<MessageLite>> resultConsumer) {
-    int replayedCount = state.getProgress().getPartialCommandCount();
+    int replayedCount = getState().getProgress().getPartialCommandCount();
     for (int commandIndex = 0; commandIndex < commands.size(); commandIndex++) {
       ByteString command = commands.get(commandIndex);
       resultConsumer.accept(
@@ -132,7 +160,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
         () -> {
           storage.reopen();
           storage.flush();
-          state = new ShardState(storage);
+          loadedState = loadState();
         });
   }
 
@@ -154,8 +182,29 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   @Override
   public long restoreSnapshot(Path directory) {
     storage.restoreSnapshot(directory);
-    state = new ShardState(storage);
+    loadedState = loadState();
     return loadAppliedIndex();
+  }
+
+  private ShardState loadState() {
+    ShardState state = new ShardState(storage);
+    fenceCheck.accept(state.getControl().getFence());
+    return state;
+  }
+
+  private ShardState getState() {
+    ShardState state = loadedState;
+    if (state == null) {
+      storage.checkHealth();
+      throw new UncheckedIOException(new IOException("the shard's storage is not readable"));
+    }
+    return state;
+  }
+
+  private FleetState getFence() {
+    return loadedState == null
+        ? FleetState.getDefaultInstance()
+        : getState().getControl().getFence();
   }
 
   private CompletableFuture<MessageLite> applyCommand(
@@ -166,7 +215,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
       throw new IllegalStateException(
           "the entry at index=" + index + " has unknown methodId=" + command.getMethodId());
     }
-    state.recordWriter(command);
+    getState().recordWriter(command);
     readingListener.accept(command.getMonotonicTime());
     ShardTransaction transaction = beginTransaction(command.getWallClockMillis());
     transaction.setMonotonicTime(command.getMonotonicTime());
@@ -185,6 +234,8 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
       result = CompletableFuture.failedFuture(e);
       transaction = beginTransaction(command.getWallClockMillis());
     }
+    // Not a refusal: other replicas can have a build that supports this fence.
+    fenceCheck.accept(transaction.getFence());
     transaction.commit(index, entryCommandCount);
     return result;
   }

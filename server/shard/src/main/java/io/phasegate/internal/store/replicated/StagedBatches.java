@@ -18,6 +18,10 @@ import java.util.Optional;
 /**
  * Adds converted records to a staged copy. A replica stores their pages with no lookup, however old
  * the scan is: frozen records never change, and each one that was removed has a tombstone.
+ *
+ * <p>A scan finds each record that was frozen in its range either as a record or as a tombstone.
+ * The staged ranges do not overlap, so both add up to the frozen count exactly when the copy is
+ * complete. {@link StagingOperations#resolveCopy} discards a copy in which they do not.
  */
 final class StagedBatches {
   private StagedBatches() {}
@@ -74,20 +78,23 @@ final class StagedBatches {
     List<PackedPage> pages = new ArrayList<>();
     List<LocatorRange> ranges = generations.stored().getStagedCopy().getRangesList();
     int recordCount = 0;
+    int removedCount = 0;
     for (StagedRange staged : batch.getRangesList()) {
       Optional<List<LocatorRange>> extended = LocatorRanges.addRange(ranges, staged.getRange());
       if (extended.isPresent()) {
         ranges = extended.get();
         recordCount += staged.getRecordCount();
+        removedCount += staged.getRemovedCount();
         pages.addAll(staged.getPagesList());
       }
     }
     AttachedPages.putPages(
         transaction, generations.createStagedGroup().getPageKeys(), batch.getAttachmentId(), pages);
-    next.setStagedRecordCount(next.getStagedRecordCount() + recordCount)
-        .getStagedCopyBuilder()
-        .clearRanges()
-        .addAllRanges(ranges);
+    next.setStagedRecordCount(next.getStagedRecordCount() + recordCount);
+    StagedCopy.Builder copy = next.getStagedCopyBuilder().clearRanges().addAllRanges(ranges);
+    if (copy.hasUncoveredRecordCount()) {
+      copy.setUncoveredRecordCount(copy.getUncoveredRecordCount() - recordCount - removedCount);
+    }
     return recordCount;
   }
 }

@@ -11,12 +11,16 @@ import io.phasegate.protocol.StagingCounts;
 import io.phasegate.protocol.StagingTarget;
 import io.phasegate.protocol.VersionCounts;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Begins, discards and swaps a format's staged copy. The originals are intact until the swap, so
  * discarding is always safe.
  */
 final class StagingOperations {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StagingOperations.class);
+
   /** Each staged copy that is discarded leaves one more group, in which a lookup can miss. */
   private static final int MAX_GENERATION_COUNT = 4;
 
@@ -25,6 +29,8 @@ final class StagingOperations {
    * Above this size the records are converted in place.
    */
   private static final int MAX_STAGED_COPY_BYTES = 64 << 10;
+
+  private static final int FIRST_LAYOUT_WITH_COPY_CHECK = 6;
 
   private final ShardTransaction transaction;
   private final VersionedRecords records;
@@ -47,8 +53,7 @@ final class StagingOperations {
         operations.discardCopy();
       }
     } else if (StagingRules.isPermitted(request.getTarget(), state)
-        && !StagingRules.isCurrent(
-            operations.getStored().getStagedCopy().getTarget(), request.getTarget(), state)) {
+        && !StagingRules.isCurrent(operations.getUsableTarget(), request.getTarget(), state)) {
       operations.discardCopy();
       operations.beginCopy(
           request.getTarget().toBuilder().clearBuilds().build(), request.getMinRecordCount());
@@ -79,7 +84,7 @@ final class StagingOperations {
       long frozenCount = records.getGenerations(format).countFrozenRecords(counts);
       versionCounts.setStaging(
           StagingCounts.newBuilder()
-              .setTarget(stored.getStagedCopy().getTarget())
+              .setTarget(getUsableTarget())
               .setFrozenRecordCount(frozenCount)
               .setRefreshableRecordCount(
                   records
@@ -110,6 +115,12 @@ final class StagingOperations {
     if (!StagingRules.isPermitted(copy.getTarget(), state)
         || copy.getSerializedSize() > MAX_STAGED_COPY_BYTES) {
       discardCopy();
+    } else if (isComplete(copy) && copy.getUncoveredRecordCount() != 0) {
+      LOGGER.error(
+          "Discarding the staged copy of format={}, which lacks recordCount={}",
+          format,
+          copy.getUncoveredRecordCount());
+      discardCopy();
     } else if (state.getSealed() && isComplete(copy)) {
       if (generations.countFrozenRecords(counts) == 0) {
         deleteStagedGroup(generations);
@@ -126,6 +137,19 @@ final class StagingOperations {
       discardCopy();
       records.setGenerations(format, getStored().toBuilder().setLacksStagingSpace(true).build());
     }
+  }
+
+  /**
+   * Release 0.2.0 also froze unstageable records. Such a copy has the empty target, which is never
+   * current, so the coordinator requests a new one.
+   */
+  private StagingTarget getUsableTarget() {
+    GroupGenerations generations = records.getGenerations(format);
+    return transaction.getLayoutVersion() >= FIRST_LAYOUT_WITH_COPY_CHECK
+            && generations.stored().hasStagedCopy()
+            && records.hasUnstageableRecord(generations.listFrozenGroups(counts))
+        ? StagingTarget.getDefaultInstance()
+        : generations.stored().getStagedCopy().getTarget();
   }
 
   private void beginCopy(StagingTarget target, long minRecordCount) {
@@ -147,9 +171,14 @@ final class StagingOperations {
                     .setGeneration(transaction.getCommandSequence()))
             .build();
     GroupGenerations generations = new GroupGenerations(format, begun);
-    if (generations.countFrozenRecords(counts) >= Math.max(1, minRecordCount)
+    long frozenCount = generations.countFrozenRecords(counts);
+    if (frozenCount >= Math.max(1, minRecordCount)
         && !records.hasUnstageableRecord(generations.listFrozenGroups(counts))) {
-      records.setGenerations(format, begun);
+      FormatGenerations.Builder counted = begun.toBuilder();
+      if (transaction.getLayoutVersion() >= FIRST_LAYOUT_WITH_COPY_CHECK) {
+        counted.getStagedCopyBuilder().setUncoveredRecordCount(frozenCount);
+      }
+      records.setGenerations(format, counted.build());
     }
   }
 

@@ -3,7 +3,6 @@ package io.phasegate.internal.store.replicated;
 import com.google.protobuf.ByteString;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.spi.ExemptMessages;
-import io.phasegate.internal.spi.Locators;
 import io.phasegate.internal.store.replicated.protocol.FormatGenerations;
 import io.phasegate.internal.store.replicated.protocol.PackedRecords;
 import io.phasegate.internal.store.replicated.storage.Mutation;
@@ -205,9 +204,7 @@ public final class VersionedRecords {
   }
 
   private boolean isUnstageable(ByteString locator) {
-    return unstageableRange != null
-        && LocatorSpan.ORDER.compare(locator, unstageableRange.getStart()) >= 0
-        && Locators.isBeforeEnd(locator, unstageableRange.getEnd());
+    return unstageableRange != null && LocatorRanges.containsLocator(unstageableRange, locator);
   }
 
   /**

@@ -232,6 +232,104 @@ class StagedCopyTest {
   }
 
   @Test
+  void discardsCopyFromWhichWorkerOmittedStoredRecord() {
+    shard.usesStoredGroups = true;
+    List<ScannedRecord> originals = shard.readRecords();
+    ConvertRequest incomplete =
+        shard.prepareStagedBatch(TARGET, ALL_BYTES).toBuilder().removeRecords(7).build();
+    sealVersion(TARGET);
+
+    shard.applyBatch(incomplete);
+
+    assertThat(shard.countVersions().hasStaging()).isFalse();
+    assertThat(shard.readRecords()).isEqualTo(originals);
+  }
+
+  @Test
+  void countsRecordsRemovedBeforeAndAfterStoredScanOnce() {
+    shard.usesStoredGroups = true;
+    shard.changeRecords(
+        records -> records.deleteAll(FORMAT, Set.of(createLocator(3), createLocator(103))));
+    ConvertRequest batch = shard.prepareStagedBatch(TARGET, ALL_BYTES);
+    shard.changeRecords(
+        records -> records.deleteAll(FORMAT, Set.of(createLocator(4), createLocator(104))));
+
+    shard.applyBatch(batch);
+    sealVersion(TARGET);
+
+    assertThat(shard.countVersions().getRecordCountsMap()).isEqualTo(Map.of(2, 196L));
+    assertThat(shard.readRecords()).hasSize(196);
+  }
+
+  @Test
+  void endsScanAtLimitOfRemovedLocators() {
+    int removedCount = 2 * StagingScan.MAX_REMOVED_LOCATOR_BYTES / Long.BYTES;
+    List<ByteString> locators =
+        IntStream.range(RECORD_COUNT, RECORD_COUNT + removedCount)
+            .mapToObj(StagingFixture::createLocator)
+            .toList();
+    shard.setStaging(SetStagingRequest.newBuilder());
+    shard.changeRecords(
+        records -> locators.forEach(locator -> records.append(FORMAT, locator, 1, ORIGINAL)));
+    shard.beginStaging(TARGET);
+    shard.changeRecords(records -> records.deleteAll(FORMAT, Set.copyOf(locators)));
+    shard.usesStoredGroups = true;
+
+    assertThat(shard.applyBatch(shard.prepareStagedBatch(TARGET, ALL_BYTES)))
+        .isEqualTo(RECORD_COUNT);
+    assertThat(shard.countVersions().getStaging().getUnstagedRecordCount()).isPositive();
+    shard.stageAllRecords(TARGET);
+    sealVersion(TARGET);
+    assertConverted(TARGET);
+  }
+
+  @Test
+  void countsEachScanOfCopyThatEarlierReleaseBegan() {
+    shard.setStaging(SetStagingRequest.newBuilder());
+    shard.callCommand(
+        transaction -> {
+          transaction.setLayoutVersion(5);
+          return StagingOperations.setStaging(
+              transaction,
+              SetStagingRequest.newBuilder().setFormat(FORMAT).setTarget(TARGET).build());
+        });
+    shard.usesStoredGroups = true;
+
+    refusesBatchThatOmitsScannedRecord();
+    shard.stageAllRecords(TARGET);
+    sealVersion(TARGET);
+    assertConverted(TARGET);
+  }
+
+  @Test
+  void refusesInvalidStagedPages() {
+    shard.usesStoredGroups = true;
+    LocatorRange range = LocatorRanges.createRange(createLocator(10), createLocator(50));
+    ConvertRequest valid =
+        StagingFixture.serializeBatch(
+            shard.prepareBatch(TARGET, RecordSelection.UNSTAGED_RECORDS, range, ALL_BYTES));
+    ByteString frame = valid.getStagedPages(0).getFrame();
+    List<Consumer<ConvertRequest.Builder>> defects =
+        List.of(
+            request -> request.getStagedPagesBuilder(0).setLastLocator(createLocator(9)),
+            request -> request.getStagedPagesBuilder(1).setLastLocator(createLocator(25)),
+            request -> request.getStagedPagesBuilder(2).setLastLocator(createLocator(50)),
+            request -> request.getStagedPagesBuilder(0).clearFrame(),
+            request -> request.getStagedPagesBuilder(0).setFrame(frame.substring(1)),
+            request -> request.getStagedPagesBuilder(0).setFrame(frame.substring(0, 12)),
+            request -> request.getStagedPagesBuilder(0).setFrame(frame.concat(frame)));
+
+    for (Consumer<ConvertRequest.Builder> defect : defects) {
+      ConvertRequest.Builder request = valid.toBuilder();
+      defect.accept(request);
+      assertThatThrownBy(() -> Conversions.packRequest(request.build()))
+          .hasMessageStartingWith("INVALID_ARGUMENT");
+    }
+    assertThat(Conversions.packRequest(valid).getStaging().getRanges(0).getRecordCount())
+        .isEqualTo(40);
+  }
+
+  @Test
   void refusesInvalidStagedRecords() {
     LocatorRange range = LocatorRanges.createRange(createLocator(10), createLocator(20));
     ConvertRequest batch =

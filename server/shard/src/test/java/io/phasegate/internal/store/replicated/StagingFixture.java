@@ -1,7 +1,7 @@
 package io.phasegate.internal.store.replicated;
 
 import com.google.protobuf.ByteString;
-import io.phasegate.internal.spi.ScannedPages;
+import io.phasegate.internal.store.driver.StoredGroups;
 import io.phasegate.internal.store.replicated.storage.Cursor;
 import io.phasegate.internal.store.replicated.storage.KeyValueStorage;
 import io.phasegate.protocol.ConvertRequest;
@@ -32,9 +32,13 @@ import java.util.stream.IntStream;
 /** One replica's storage, on which a test runs commands without a log. */
 final class StagingFixture {
   static final String FORMAT = StoreFixtures.FORMAT;
+  private static final int RECORDS_PER_PAGE = 16;
 
   private final KeyValueStorage storage;
   private ShardState state;
+
+  /** Whether the worker receives and returns pages in their stored form. */
+  boolean usesStoredGroups;
 
   StagingFixture(KeyValueStorage storage) {
     this.storage = storage;
@@ -139,13 +143,15 @@ final class StagingFixture {
             .setFormat(FORMAT)
             .setRange(range)
             .setSelection(selection)
+            .setAcceptsStoredGroups(usesStoredGroups)
             .setTargetVersion(target.getSourceVersion() + 1)
             .setMaxBytes(maxBytes)
             .addAllReadableVersions(
                 IntStream.rangeClosed(1, target.getSourceVersion() + 1).boxed().toList())
             .build();
+    ScanResponse stored = BackfillOperations.prepareScan(beginTransaction(), scan).get();
     ScanResponse response =
-        ScannedPages.parsePages(BackfillOperations.prepareScan(beginTransaction(), scan).get());
+        stored.toBuilder().clearRecords().addAllRecords(StoredGroups.listRecords(stored)).build();
     ConvertRequest request =
         StoreFixtures.createConversion(
             scan, response, envelope -> convertEnvelope(envelope, target));
@@ -171,7 +177,22 @@ final class StagingFixture {
         staged.setEnvelope(record.getEnvelope());
       }
     }
-    return batch.toBuilder().clearRecords().setStagedRecords(page.build().toByteString()).build();
+    ConvertRequest.Builder request = batch.toBuilder().clearRecords();
+    boolean isStoredScan =
+        ScanToken.findSummary(request.build()).filter(scan -> !scan.hasRecordCount()).isPresent();
+    if (!isStoredScan || !page.getRecordsList().stream().allMatch(ScannedRecord::hasEnvelope)) {
+      return request.setStagedRecords(page.build().toByteString()).build();
+    }
+    for (int index = 0; index < page.getRecordsCount(); index += RECORDS_PER_PAGE) {
+      List<ScannedRecord> records =
+          page.getRecordsList().stream().skip(index).limit(RECORDS_PER_PAGE).toList();
+      request
+          .addStagedPagesBuilder()
+          .setLastLocator(records.get(records.size() - 1).getLocator())
+          .setRecordCount(records.size())
+          .setFrame(PageFormat.encodeRecords(records));
+    }
+    return request.build();
   }
 
   int applyBatch(ConvertRequest batch) {

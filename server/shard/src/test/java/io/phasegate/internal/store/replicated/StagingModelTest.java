@@ -29,6 +29,7 @@ import io.phasegate.protocol.RecordSelection;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.StagingTarget;
+import io.phasegate.rpc.SystemEnvironment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares random histories of writes, delayed batches, rollbacks and swaps with a sorted map. */
 class StagingModelTest {
+  private static final SystemEnvironment ENVIRONMENT = new SystemEnvironment();
+
   private static final int LOCATOR_COUNT = 300;
 
   private final NavigableMap<ByteString, ScannedRecord> expected = new TreeMap<>(LocatorSpan.ORDER);
@@ -67,7 +70,7 @@ class StagingModelTest {
         new StoreConfig(
             StoreConfig.BUILT_IN, 1, 1, List.of(), JsonNodeFactory.instance.objectNode());
     try (StorageEngine engine =
-            seed % 4 == 0 ? new RocksEngine(store, 2, seed) : MemoryStorage::new;
+            seed % 4 == 0 ? new RocksEngine(store, ENVIRONMENT) : MemoryStorage::new;
         KeyValueStorage storage =
             new BufferedStorage(engine.openStorage(new SystemDisk(), directory.resolve("shard")))) {
       shard = new StagingFixture(storage);
@@ -230,13 +233,18 @@ class StagingModelTest {
             random.nextBoolean()
                 ? ByteString.EMPTY
                 : createLocator(startIndex + random.nextInt(100)));
+    shard.usesStoredGroups = random.nextInt(3) > 0;
     return shard.prepareBatch(target, selection, range, random.nextInt(60_000));
   }
 
   private void applyBatch(ConvertRequest batch) {
     if (batch.hasStagingTarget()) {
       try {
+        boolean hadCopy = shard.countVersions().hasStaging();
         shard.applyBatch(batch);
+        assertThat(formatState.getSealed() || shard.countVersions().hasStaging() == hadCopy)
+            .as("the records of a correct worker add up to the frozen count")
+            .isTrue();
       } catch (PhasegateException e) {
         assertThat(batch.getStagingTarget())
             .isNotEqualTo(shard.countVersions().getStaging().getTarget());

@@ -27,6 +27,7 @@ import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.store.conformance.StoreFixtures;
 import java.nio.file.Path;
@@ -48,6 +49,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares random histories of writes, bulk loads and delayed conversions with a sorted map. */
 class VersionedRecordsTest {
+  private static final SystemEnvironment ENVIRONMENT = new SystemEnvironment();
+
   private static final String FORMAT = "cart";
   private static final int LOCATOR_COUNT = 300;
   private static final List<Integer> VERSIONS = List.of(1, 2, 3);
@@ -70,7 +73,7 @@ class VersionedRecordsTest {
         new StoreConfig(
             StoreConfig.BUILT_IN, 1, 1, List.of(), JsonNodeFactory.instance.objectNode());
     try (StorageEngine engine =
-            seed % 4 == 0 ? new RocksEngine(store, 2, seed) : MemoryStorage::new;
+            seed % 4 == 0 ? new RocksEngine(store, ENVIRONMENT) : MemoryStorage::new;
         KeyValueStorage storage =
             new BufferedStorage(engine.openStorage(new SystemDisk(), directory.resolve("shard")))) {
       openShard(storage);

@@ -5,12 +5,14 @@ import io.phasegate.core.store.FenceRules;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.store.replicated.RecordCursor;
 import io.phasegate.internal.store.replicated.ShardTransaction;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ListRowsRequest;
 import io.phasegate.protocol.ListRowsResponse;
 import io.phasegate.protocol.Row;
 import io.phasegate.protocol.ScannedRecord;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Reads rows. */
@@ -18,20 +20,24 @@ final class RowReads {
   private RowReads() {}
 
   static GetRowResponse getRow(ShardTransaction transaction, GetRowRequest request) {
+    return createResponse(request, findRow(transaction, request)).build();
+  }
+
+  static Optional<ScannedRecord> findRow(ShardTransaction transaction, GetRowRequest request) {
     Limits.checkKey(request.getKey());
-    GetRowResponse.Builder response = GetRowResponse.newBuilder();
-    transaction
+    return transaction
         .getRecords()
-        .find(request.getFormat(), TableKeys.createRowLocator(request.getKey()))
-        .ifPresent(
-            row -> {
-              FenceRules.checkReadable(
-                  request.getFormat(),
-                  row.getEnvelope().getVersion(),
-                  request.getReadableVersionsList());
-              response.setRevision(row.getRevision()).setEnvelope(row.getEnvelope());
-            });
-    return response.build();
+        .find(request.getFormat(), TableKeys.createRowLocator(request.getKey()));
+  }
+
+  static GetRowResponse.Builder createResponse(GetRowRequest request, Optional<ScannedRecord> row) {
+    if (row.isEmpty()) {
+      return GetRowResponse.newBuilder();
+    }
+    Envelope envelope = row.get().getEnvelope();
+    FenceRules.checkReadable(
+        request.getFormat(), envelope.getVersion(), request.getReadableVersionsList());
+    return GetRowResponse.newBuilder().setRevision(row.get().getRevision()).setEnvelope(envelope);
   }
 
   static Supplier<ListRowsResponse> prepareListing(

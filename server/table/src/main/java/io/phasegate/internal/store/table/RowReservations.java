@@ -1,26 +1,28 @@
 package io.phasegate.internal.store.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.store.table.RowQueue.Mode;
+import io.phasegate.internal.store.table.RowQueue.Reservation;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.RowWrite;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Orders the writers of each row so that they do not conflict. Writers that cannot conflict with
- * each other run together, and such groups run in arrival order. Local to one node and advisory: it
- * only delays requests, for a bounded time. Thread-safe.
+ * Orders the writers of each row with a {@link RowQueue}, so that they do not conflict. Local to
+ * one node and advisory: it only delays requests, for a bounded time. Thread-safe.
  */
 final class RowReservations {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
@@ -31,38 +33,18 @@ final class RowReservations {
   /** Bounds a wait. The request then runs with no reservation. */
   private static final int MAX_WAIT_CHECK_COUNT = 10;
 
-  private enum Mode {
-    BLIND_WRITE,
-    MERGING_PUT,
-    UPDATE
-  }
+  /**
+   * Bounds the delay that the first attempt of a slow put, as in a cold JVM, causes a blind one.
+   */
+  private static final Duration PREEMPTION_DELAY = Duration.ofMillis(5);
 
   private record RowId(String format, String key) {}
 
-  private static final class Reservation {
-    final RowId row;
-    final long sessionId;
-    final Mode mode;
-    final CompletableFuture<Void> ready = new CompletableFuture<>();
-    int holdCheckCount = MAX_HOLD_CHECK_COUNT;
-    long expiryCheckCount;
-
-    Reservation(RowId row, RequestHeader header, Mode mode) {
-      this.row = row;
-      this.sessionId = header.getSessionId();
-      this.mode = mode;
-    }
-
-    boolean isCompatibleWith(Reservation other) {
-      return mode == other.mode && mode != Mode.UPDATE;
-    }
-  }
-
-  /** Both queues are in the order of expiry. A row with no holder has no entry. */
-  private record RowQueue(Deque<Reservation> holders, Deque<Reservation> waiters) {}
-
   private final Environment environment;
+
+  /** An empty queue has no entry. */
   private final Map<RowId, RowQueue> queues = new LinkedHashMap<>();
+
   private long checkCount;
   private boolean checkScheduled;
 
@@ -73,126 +55,157 @@ final class RowReservations {
   /** Starts {@code read} when the request's session holds the row, or has waited too long. */
   <R> CompletableFuture<R> reserveRow(GetRowRequest request, Supplier<CompletableFuture<R>> read) {
     Limits.checkKey(request.getKey());
-    Reservation reservation =
-        new Reservation(
-            new RowId(request.getFormat(), request.getKey()),
-            request.getHeader(),
-            request.getSharedReservation() ? Mode.MERGING_PUT : Mode.UPDATE);
-    if (request.getLongReservation() && reservation.mode == Mode.UPDATE) {
-      reservation.holdCheckCount = MAX_WAIT_CHECK_COUNT - 1;
-    }
-    addReservation(reservation);
-    return runWhenReady(reservation, read);
-  }
-
-  void releaseRow(GetRowRequest request) {
-    findReader(new RowId(request.getFormat(), request.getKey()), request.getHeader())
-        .ifPresent(this::releaseReservation);
-  }
-
-  /**
-   * Runs {@code commit}, which waits only if it is a blind write of one row, and then ends its
-   * reservations.
-   */
-  <R> CompletableFuture<R> runCommit(CommitRequest request, Supplier<CompletableFuture<R>> commit) {
-    if (request.getWritesCount() != 1) {
-      List<Reservation> held =
-          request.getWritesList().stream()
-              .flatMap(
-                  write ->
-                      findReader(new RowId(write.getFormat(), write.getKey()), request.getHeader())
-                          .stream())
-              .toList();
-      CompletableFuture<R> response = commit.get();
-      response.whenComplete((value, error) -> held.forEach(this::releaseReservation));
-      return response;
-    }
-    RowWrite write = request.getWrites(0);
-    RowId row = new RowId(write.getFormat(), write.getKey());
-    Optional<Reservation> held = findReader(row, request.getHeader());
-    // A commit that expects an unassigned revision only reads its marker, before the holder's
-    // write.
-    if (write.hasExpectedRevision()
-        && (held.isEmpty() || write.getExpectedRevision() == Long.MAX_VALUE)) {
-      return commit.get();
-    }
-    Reservation reservation =
-        held.orElseGet(
-            () -> addReservation(new Reservation(row, request.getHeader(), Mode.BLIND_WRITE)));
-    CompletableFuture<R> response = runWhenReady(reservation, commit);
-    response.thenRun(() -> releaseReservation(reservation));
-    return response;
-  }
-
-  /** Ends {@code reservation} if {@code request} fails. */
-  private <R> CompletableFuture<R> runWhenReady(
-      Reservation reservation, Supplier<CompletableFuture<R>> request) {
+    RowId row = new RowId(request.getFormat(), request.getKey());
+    Reservation reservation = createReadReservation(request);
+    addReservation(row, reservation);
     return reservation
         .ready
-        .thenCompose(unused -> request.get())
+        .thenCompose(unused -> read.get())
         .whenComplete(
             (response, error) -> {
               if (error != null) {
-                // Deferred, because a series of immediate failures would otherwise recurse.
-                List<Reservation> granted = removeHolder(reservation);
-                if (!granted.isEmpty()) {
-                  environment.schedule(Duration.ZERO, () -> startRequests(granted));
-                }
+                startRequestsLater(removeHolder(row, reservation));
               }
             });
   }
 
-  private synchronized Optional<Reservation> findReader(RowId row, RequestHeader header) {
-    RowQueue queue = queues.get(row);
-    return queue == null || queue.holders().element().mode == Mode.BLIND_WRITE
-        ? Optional.empty()
-        : queue.holders().stream()
-            .filter(holder -> holder.sessionId == header.getSessionId())
-            .findFirst();
+  void releaseRow(GetRowRequest request) {
+    RowId row = new RowId(request.getFormat(), request.getKey());
+    findHolder(row, request.getHeader())
+        .ifPresent(holder -> startRequests(removeHolder(row, holder)));
   }
 
-  private synchronized Reservation addReservation(Reservation reservation) {
-    RowQueue queue =
-        queues.computeIfAbsent(
-            reservation.row, unused -> new RowQueue(new ArrayDeque<>(1), new ArrayDeque<>(0)));
-    if (queue.holders().isEmpty()
-        || (queue.waiters().isEmpty() && reservation.isCompatibleWith(queue.holders().element()))) {
-      addHolder(queue, reservation);
-      reservation.ready.complete(null);
-      scheduleCheck();
-    } else {
-      reservation.expiryCheckCount = checkCount + MAX_WAIT_CHECK_COUNT;
-      queue.waiters().add(reservation);
+  /** Returns the writes of the request's row that are submitted and not yet applied. */
+  synchronized List<RowWrite> listSubmittedWrites(GetRowRequest request) {
+    RowQueue queue = queues.get(new RowId(request.getFormat(), request.getKey()));
+    return queue == null ? List.of() : queue.listSubmittedWrites();
+  }
+
+  /**
+   * Runs {@code commit}, which waits only if it is a blind write of one row, and ends its
+   * reservations.
+   */
+  <R> CompletableFuture<R> runCommit(CommitRequest request, Supplier<CompletableFuture<R>> commit) {
+    if (request.getWritesCount() != 1) {
+      return runCommitOfSeveralRows(request, commit);
     }
+    RowWrite write = request.getWrites(0);
+    RowId row = new RowId(write.getFormat(), write.getKey());
+    // A commit that expects an unassigned revision only reads its marker, before the holder's
+    // write.
+    if (write.getExpectedRevision() == Long.MAX_VALUE) {
+      return commit.get();
+    }
+    Optional<Reservation> holder = submitHeldWrite(row, request.getHeader(), write);
+    if (holder.isPresent()) {
+      CompletableFuture<R> response = trackWrite(row, holder.get(), commit);
+      // Only now, so that the commands of the waiters follow this one in the log.
+      startRequests(removeHolder(row, holder.get()));
+      return response;
+    }
+    if (write.hasExpectedRevision()) {
+      return commit.get();
+    }
+    Reservation blind = new Reservation(request.getHeader().getSessionId(), Mode.BLIND_WRITE);
+    blind.write = write;
+    if (!addReservation(row, blind)) {
+      environment.schedule(PREEMPTION_DELAY, () -> preemptHolders(row, blind));
+    }
+    return trackWrite(row, blind, commit);
+  }
+
+  private <R> CompletableFuture<R> runCommitOfSeveralRows(
+      CommitRequest request, Supplier<CompletableFuture<R>> commit) {
+    Map<RowId, Reservation> holders = new LinkedHashMap<>();
+    for (RowWrite write : request.getWritesList()) {
+      RowId row = new RowId(write.getFormat(), write.getKey());
+      findHolder(row, request.getHeader()).ifPresent(holder -> holders.put(row, holder));
+    }
+    CompletableFuture<R> response = commit.get();
+    response.whenComplete(
+        (value, error) ->
+            holders.forEach((row, holder) -> startRequests(removeHolder(row, holder))));
+    return response;
+  }
+
+  private static Reservation createReadReservation(GetRowRequest request) {
+    boolean shared = request.getSharedReservation();
+    Reservation reservation =
+        new Reservation(
+            request.getHeader().getSessionId(), shared ? Mode.MERGING_PUT : Mode.UPDATE);
+    reservation.writerVersion = request.getReadableVersionsList().stream().reduce(0, Math::max);
+    reservation.isPreemptible = shared && !request.getLongReservation();
+    reservation.holdCheckCount =
+        request.getLongReservation() && !shared ? MAX_WAIT_CHECK_COUNT - 1 : MAX_HOLD_CHECK_COUNT;
     return reservation;
   }
 
-  private void releaseReservation(Reservation reservation) {
-    startRequests(removeHolder(reservation));
+  private <R> CompletableFuture<R> trackWrite(
+      RowId row, Reservation reservation, Supplier<CompletableFuture<R>> commit) {
+    return reservation
+        .ready
+        .thenCompose(unused -> commit.get())
+        .whenComplete(
+            (response, error) -> {
+              List<Reservation> started =
+                  updateQueue(row, queue -> queue.removeSubmittedWrite(reservation, checkCount));
+              if (error == null) {
+                startRequests(started);
+              } else {
+                startRequestsLater(started);
+              }
+            });
   }
 
-  /** Returns the waiters that become holders. */
-  private synchronized List<Reservation> removeHolder(Reservation reservation) {
-    RowQueue queue = queues.get(reservation.row);
-    if (queue == null || !queue.holders().remove(reservation) || !queue.holders().isEmpty()) {
-      return List.of();
-    }
-    Reservation first = queue.waiters().poll();
-    if (first == null) {
-      queues.remove(reservation.row);
-      return List.of();
-    }
-    addHolder(queue, first);
-    queue.waiters().stream()
-        .filter(first::isCompatibleWith)
-        .forEach(waiter -> addHolder(queue, waiter));
-    queue.waiters().removeIf(first::isCompatibleWith);
-    return List.copyOf(queue.holders());
+  private synchronized Optional<Reservation> findHolder(RowId row, RequestHeader header) {
+    return Optional.ofNullable(queues.get(row))
+        .flatMap(queue -> queue.findHolder(header.getSessionId()));
   }
 
-  private void addHolder(RowQueue queue, Reservation reservation) {
-    reservation.expiryCheckCount = checkCount + reservation.holdCheckCount;
-    queue.holders().add(reservation);
+  private synchronized Optional<Reservation> submitHeldWrite(
+      RowId row, RequestHeader header, RowWrite write) {
+    Optional<Reservation> holder = findHolder(row, header);
+    holder.ifPresent(
+        reservation -> requireNonNull(queues.get(row)).addSubmittedWrite(reservation, write));
+    return holder;
+  }
+
+  /** Returns whether {@code reservation} is ready at once. */
+  private synchronized boolean addReservation(RowId row, Reservation reservation) {
+    boolean started =
+        queues
+            .computeIfAbsent(row, unused -> new RowQueue())
+            .addReservation(reservation, checkCount, MAX_WAIT_CHECK_COUNT);
+    if (started) {
+      reservation.ready.complete(null);
+    }
+    scheduleCheck();
+    return started;
+  }
+
+  private List<Reservation> removeHolder(RowId row, Reservation holder) {
+    return updateQueue(row, queue -> queue.removeHolders(holder::equals, checkCount));
+  }
+
+  private void preemptHolders(RowId row, Reservation waiter) {
+    if (!waiter.ready.isDone()) {
+      startRequests(
+          updateQueue(
+              row, queue -> queue.removeHolders(holder -> holder.isPreemptible, checkCount)));
+    }
+  }
+
+  private synchronized List<Reservation> updateQueue(
+      RowId row, Function<RowQueue, List<Reservation>> update) {
+    RowQueue queue = queues.get(row);
+    if (queue == null) {
+      return List.of();
+    }
+    List<Reservation> started = update.apply(queue);
+    if (queue.isEmpty()) {
+      queues.remove(row);
+    }
+    return started;
   }
 
   private void scheduleCheck() {
@@ -206,21 +219,18 @@ final class RowReservations {
   private synchronized List<Reservation> expireReservations() {
     checkCount++;
     List<Reservation> started = new ArrayList<>();
-    for (RowQueue queue : List.copyOf(queues.values())) {
-      while (isFirstExpired(queue.holders())) {
-        started.addAll(removeHolder(queue.holders().element()));
-      }
-      while (isFirstExpired(queue.waiters())) {
-        started.add(queue.waiters().remove());
-      }
-    }
+    queues.values().forEach(queue -> started.addAll(queue.expireReservations(checkCount)));
+    queues.values().removeIf(RowQueue::isEmpty);
     checkScheduled = false;
     scheduleCheck();
     return started;
   }
 
-  private boolean isFirstExpired(Deque<Reservation> reservations) {
-    return !reservations.isEmpty() && reservations.element().expiryCheckCount <= checkCount;
+  /** For use after a failure, because a series of immediate failures would otherwise recurse. */
+  private void startRequestsLater(List<Reservation> reservations) {
+    if (!reservations.isEmpty()) {
+      environment.schedule(Duration.ZERO, () -> startRequests(reservations));
+    }
   }
 
   /** Runs outside the lock. */

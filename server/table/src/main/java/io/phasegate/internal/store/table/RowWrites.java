@@ -124,10 +124,11 @@ final class RowWrites {
     return byteCount;
   }
 
-  private static boolean meetsConditions(RowWrite write, Optional<ScannedRecord> row) {
+  static boolean meetsConditions(RowWrite write, Optional<ScannedRecord> row) {
     if (write.hasExpectedRevision()
         && write.getExpectedRevision() != row.map(ScannedRecord::getRevision).orElse(0L)
-        && !hasEquivalentDigest(write, row)) {
+        && !hasEquivalentDigest(write, row)
+        && !RowPredictions.isFulfilled(write, row)) {
       return false;
     }
     List<Integer> replaceable = write.getReplaceableVersionsList();
@@ -161,7 +162,7 @@ final class RowWrites {
         && version > write.getKeepResidualsAboveVersion();
   }
 
-  private static Envelope addKeptResiduals(RowWrite write, Envelope stored) {
+  static Envelope addKeptResiduals(RowWrite write, Envelope stored) {
     Envelope merged = write.getPut();
     for (Residual residual : stored.getResidualsList()) {
       if (keepsResidual(write, residual.getVersion())) {

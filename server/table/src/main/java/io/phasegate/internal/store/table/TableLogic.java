@@ -1,6 +1,7 @@
 package io.phasegate.internal.store.table;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.spi.Sharding;
 import io.phasegate.internal.store.driver.TableMethods;
@@ -13,6 +14,8 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.GetRowRequest;
+import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ListOutboxRequest;
 import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
@@ -20,6 +23,7 @@ import io.phasegate.protocol.ListRowsRequest;
 import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.RowWrite;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +41,7 @@ final class TableLogic implements ShardLogic {
   @Override
   public void addOperations(ShardOperations operations) {
     RowWrites writes = new RowWrites(shardCount);
-    operations.addRead(
+    operations.addSpeculativeRead(
         TableMethods.GET_ROW,
         request -> Sharding.getShard(request.getKey(), shardCount),
         RowReads::getRow);
@@ -47,9 +51,13 @@ final class TableLogic implements ShardLogic {
         TableMethods.RESERVE_ROW,
         request -> {
           int shard = Sharding.getShard(request.getKey(), shardCount);
-          operations.checkWriteCapacity(shard);
+          operations.checkWriteCapacity(shard, request.getHeader());
           return reservations.reserveRow(
-              request, () -> operations.runRead(shard, request, RowReads::getRow));
+              request,
+              () ->
+                  request.getSharedReservation()
+                      ? operations.runUnconfirmedRead(shard, request, this::predictRow)
+                      : operations.runRead(shard, request, RowReads::getRow));
         });
     operations.addHandler(
         TableMethods.RELEASE_ROW,
@@ -83,6 +91,14 @@ final class TableLogic implements ShardLogic {
   }
 
   @Override
+  public boolean addsData(Message request) {
+    return request instanceof LoadRowsRequest
+        || (request instanceof CommitRequest commit
+            && (commit.getOutboxMessagesCount() > 0
+                || commit.getWritesList().stream().anyMatch(RowWrite::hasPut)));
+  }
+
+  @Override
   public String describeLocator(ShardTransaction transaction, String format, ByteString locator) {
     return TableKeys.describeLocator(locator);
   }
@@ -104,6 +120,11 @@ final class TableLogic implements ShardLogic {
               sequence ->
                   Outbox.removeEntries(transaction, request.getFormat(), List.of(sequence)));
     }
+  }
+
+  private GetRowResponse predictRow(ShardTransaction transaction, GetRowRequest request) {
+    return RowPredictions.predictRow(
+        transaction, request, reservations.listSubmittedWrites(request));
   }
 
   private static ListPendingWorkResponse listPendingWork(

@@ -27,7 +27,7 @@ public final class TableNode {
         context, StoreKind.TABLE, createLogic(context), disk, engine, raftOptions);
   }
 
-  private static TableLogic createLogic(NodeContext context) {
+  static TableLogic createLogic(NodeContext context) {
     return new TableLogic(
         context.environment(), context.cluster().getStore(StoreKind.TABLE).shardCount());
   }

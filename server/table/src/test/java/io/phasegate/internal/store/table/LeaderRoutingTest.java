@@ -4,20 +4,33 @@ import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.TableFixtures.createCommit;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.internal.protocol.LeaderForwardRequest;
+import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.LeaderMethods;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.store.driver.StoreMethods;
+import io.phasegate.internal.store.driver.TableDriver;
 import io.phasegate.internal.store.driver.TableMethods;
+import io.phasegate.internal.store.replicated.storage.MemoryStorage;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.DeliveredCall;
+import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedNetwork;
+import io.phasegate.simulator.SimulatedProcess;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +107,45 @@ class LeaderRoutingTest extends SimulatedTableFixture {
     assertThat(measureCommit()).isLessThan(Duration.ofSeconds(1));
   }
 
+  @Test
+  void forwardsThroughFollowerIfReplacedMachineRunsAtTheLeadersAddress() {
+    StoreConfig store = table.cluster.getStoreConfig();
+    NodeConfig former = new NodeConfig(leader.id(), new Address("former-machine", 7000), 0);
+    StoreConfig formerStore =
+        new StoreConfig(
+            store.type(),
+            store.shardCount(),
+            replicas.size(),
+            store.nodes().stream().map(node -> node.equals(leader) ? former : node).toList(),
+            store.options());
+    ClusterConfig formerCluster =
+        new ClusterConfig(
+            "test",
+            Path.of("/data"),
+            null,
+            new CoordinatorConfig(
+                List.of(new NodeConfig("coordinator", new Address("coordinator", 7000), 0)),
+                CoordinatorConfig.DEFAULT_SESSION_TIMEOUT),
+            Map.of(StoreKind.TABLE, formerStore));
+    table
+        .simulation
+        .startProcess("former-machine")
+        .startNode(
+            formerCluster,
+            former,
+            context -> TableNode.start(context, new SimulatedDisk(), MemoryStorage::new));
+    SimulatedProcess client = table.simulation.startProcess("outdated-client");
+    TableDriver driver =
+        new TableDriver(client, new ChannelPool(client.createTransport()), formerStore);
+
+    CommitResponse response =
+        awaitResult(
+            driver.commit(
+                createCommit(driver, 1, createPut(KEY, createEnvelope(1, "row"))).build()));
+
+    assertThat(response.getOutcome()).isEqualTo(CommitResponse.Outcome.COMMITTED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void forwardsThroughFollowerOnlyWhileLeaderIsUnreachable(boolean resetsConnections) {
@@ -128,7 +180,9 @@ class LeaderRoutingTest extends SimulatedTableFixture {
     assertFailure(
         forwardMethod(StoreMethods.RAISE_FENCE, leader.id()), ErrorCode.PERMISSION_DENIED);
     assertFailure(forwardMethod(LeaderMethods.FORWARD, leader.id()), ErrorCode.PERMISSION_DENIED);
-    assertFailure(forwardMethod(LeaderMethods.PROBE, "coordinator"), ErrorCode.INVALID_ARGUMENT);
+    CompletableFuture<?> foreignCall = forwardMethod(LeaderMethods.PROBE, "coordinator");
+    assertFailure(foreignCall, ErrorCode.UNAVAILABLE);
+    assertThatThrownBy(foreignCall::join).hasMessageContaining("is not in the store");
   }
 
   private CompletableFuture<?> forwardMethod(RpcMethod<?, ?> method, String targetNodeId) {

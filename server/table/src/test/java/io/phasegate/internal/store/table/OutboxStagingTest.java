@@ -9,7 +9,7 @@ import static io.phasegate.store.conformance.TableFixtures.createDelete;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.internal.spi.ScannedPages;
+import io.phasegate.internal.store.replicated.ShardLogic;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConverterIdentity;
 import io.phasegate.protocol.OutboxMessage;
@@ -19,6 +19,8 @@ import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.StagingTarget;
 import io.phasegate.protocol.VersionLayout;
+import java.lang.reflect.Proxy;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,9 +37,25 @@ class OutboxStagingTest extends SimulatedTableFixture {
 
   private int shard;
 
+  /** As in release 0.2.0. */
+  private boolean freezesOutbox;
+
+  private ShardLogic decorateLogic(ShardLogic logic) {
+    return (ShardLogic)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ShardLogic.class},
+            (proxy, method, arguments) -> {
+              Object result = method.invoke(logic, arguments);
+              return freezesOutbox && method.getName().equals("findUnstageableRange")
+                  ? Optional.empty()
+                  : result;
+            });
+  }
+
   @BeforeEach
   void writeRow() {
-    table = SimulatedTable.startInMemory(1);
+    table = SimulatedTable.startWithLogic(this::decorateLogic);
     raiseFence(1, 1, 1);
     shard = table.driver.getShard("a");
     awaitResult(
@@ -63,6 +81,20 @@ class OutboxStagingTest extends SimulatedTableFixture {
     stageRecords();
 
     assertThat(countVersions(shard).getStaging().getFrozenRecordCount()).isEqualTo(1);
+  }
+
+  @Test
+  void discardsCopyOfEarlierReleaseThatHasFrozenOutboxEntry() {
+    freezesOutbox = true;
+    commitFollowUp();
+    beginStaging();
+    assertThat(countVersions(shard).getStaging().getTarget()).isEqualTo(TARGET);
+    freezesOutbox = false;
+
+    assertThat(countVersions(shard).getStaging().getTarget()).isNotEqualTo(TARGET);
+    beginStaging();
+
+    assertThat(countVersions(shard).hasStaging()).isFalse();
   }
 
   private void commitFollowUp() {
@@ -93,8 +125,7 @@ class OutboxStagingTest extends SimulatedTableFixture {
             table.driver.scanRecords(
                 createScan(1, shard, 2).setSelection(RecordSelection.UNSTAGED_RECORDS).build()));
     RecordPage.Builder staged = RecordPage.newBuilder();
-    ScannedPages.parsePages(scan)
-        .getRecordsList()
+    scan.getRecordsList()
         .forEach(
             record ->
                 staged.addRecords(record.toBuilder().setEnvelope(createEnvelope(2, "converted"))));

@@ -2,12 +2,15 @@ package io.phasegate.internal.store.table;
 
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.store.driver.TableDriver;
+import io.phasegate.internal.store.replicated.ShardLogic;
+import io.phasegate.internal.store.replicated.StoreNode;
 import io.phasegate.internal.store.replicated.storage.MemoryStorage;
 import io.phasegate.internal.store.replicated.storage.StorageEngine;
 import io.phasegate.protocol.StoreKind;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A table of three simulated nodes, and a driver on a fourth host. */
 final class SimulatedTable implements AutoCloseable {
@@ -53,6 +57,21 @@ final class SimulatedTable implements AutoCloseable {
         Path.of("/data"),
         SimulatedDisk::new,
         (context, disk) -> TableNode.start(context, disk, engine));
+  }
+
+  static SimulatedTable startWithLogic(UnaryOperator<ShardLogic> decorator) {
+    return new SimulatedTable(
+        1,
+        Path.of("/data"),
+        SimulatedDisk::new,
+        (context, disk) ->
+            StoreNode.start(
+                context,
+                StoreKind.TABLE,
+                decorator.apply(TableNode.createLogic(context)),
+                disk,
+                MemoryStorage::new,
+                RaftOptions.DEFAULT));
   }
 
   static SimulatedTable startOnRocksDb(Path directory) {

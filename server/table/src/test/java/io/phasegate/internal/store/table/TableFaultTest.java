@@ -30,6 +30,7 @@ import io.phasegate.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -90,6 +91,33 @@ class TableFaultTest extends SimulatedTableFixture {
 
     assertThat(awaitResult(delete).getOutcome()).isEqualTo(Outcome.COMMITTED);
     table.cluster.waitUntilReady();
+  }
+
+  @Test
+  void nodeWhoseDatabaseCannotOpenAnswersSurveysAndThenRejoins(@TempDir Path directory)
+      throws IOException {
+    table = SimulatedTable.startOnRocksDb(directory);
+    raiseFence(1, 1, 1);
+    awaitResult(commit(1, createPut("a", OLD_ROW)));
+    List<NodeConfig> replicas = table.getReplicas("a");
+    table.cluster.stopNode(replicas.get(0));
+    // RocksDB fails to open without its lock file, as it does on a full disk.
+    Path lockFile =
+        directory.resolve(replicas.get(0).id() + "/shards/" + table.driver.getShard("a") + "/LOCK");
+    Files.delete(lockFile);
+    Files.createDirectory(lockFile);
+
+    table.cluster.startNode(replicas.get(0));
+    table.cluster.stopNode(replicas.get(1));
+    table.cluster.startNode(replicas.get(1));
+
+    awaitResult(commit(1, createPut("{a}b", OLD_ROW)));
+    assertThat(table.cluster.findUnreadyReason(replicas.get(0)).orElse(""))
+        .contains("storage failed", "LOCK");
+    Files.delete(lockFile);
+    table.cluster.waitUntilReady();
+    table.cluster.stopNode(replicas.get(2));
+    assertThat(countRecords()).isEqualTo(Map.of(1, 2L));
   }
 
   @Test
@@ -270,9 +298,5 @@ class TableFaultTest extends SimulatedTableFixture {
   private void loadRows(int rowCount) {
     createLoads(table.driver, 1, createKeys(rowCount), OLD_ROW)
         .forEach(request -> awaitResult(table.driver.loadRows(request)));
-  }
-
-  private CompletableFuture<CommitResponse> commit(long epoch, RowWrite.Builder write) {
-    return table.driver.commit(createCommit(table.driver, epoch, write).build());
   }
 }

@@ -16,7 +16,7 @@ final class ChildProcess {
   static final List<String> JVM_OPTIONS =
       List.of(
           "-Xmx256m",
-          "-XX:-UseZGC",
+          "-XX:-UseG1GC",
           "-XX:+UseSerialGC",
           "-XX:TieredStopAtLevel=1",
           "-XX:ActiveProcessorCount=2");

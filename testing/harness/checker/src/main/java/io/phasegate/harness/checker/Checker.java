@@ -102,7 +102,13 @@ public final class Checker {
         hosts.stream().flatMap(host -> host.admissions().stream()).toList();
     List<Report.Latency> latencies = latencyStatistics.summarizeLatencies();
     List<Report.Latency> pairedLatencies = latencyStatistics.summarizePairedLatencies();
-    double hitRatioDrop = hitRatios.computeWorstDrop(new PhaseWindows(timeline));
+    List<Report.Latency> rolloutLatencies = latencyStatistics.summarizeRolloutLatencies();
+    LatencyCondition latencyCondition =
+        new LatencyCondition(latencies, pairedLatencies, rolloutLatencies, hosts.size());
+    PhaseWindows phases = new PhaseWindows(timeline);
+    double hitRatioDrop = hitRatios.computeWorstDrop(phases);
+    CpuSamples cpuSamples = new CpuSamples(hosts);
+    List<Report.CpuUsage> cpuUsage = cpuSamples.summarizePhases(phases);
     return new Report(
         findings.violationCounts(),
         findings.describeExamples(),
@@ -117,16 +123,24 @@ public final class Checker {
             .flatMap(host -> host.revertMillis().stream())
             .sorted(Comparator.reverseOrder())
             .toList(),
+        faults.listRepairs(timeline),
         latencies,
         pairedLatencies,
+        rolloutLatencies,
         latencyStatistics.summarizeFaultLatencies(),
-        LatencyStatistics.listExceededLatencies(latencies, pairedLatencies).isEmpty(),
-        LatencyStatistics.findMaxP99Ratio(latencies),
+        latencyCondition.describeFailures().isEmpty(),
+        latencyCondition.findMaxP99Ratio(),
         hitRatioDrop,
         hitRatioDrop <= HitRatioStatistics.ALLOWED_DROP_POINTS,
         (double) findings.getCount(DatasetModel.EVICTED_ENTRY_MISS_COUNT)
             / Math.max(1, findings.getCount(Operation.CACHE_READ.name())),
-        hosts.stream().mapToDouble(new ConversionCpu(attempts)::computeCpuSeconds).sum(),
+        new ConversionCpu(attempts).computeCpuSeconds(cpuSamples),
+        cpuUsage.stream()
+            .filter(usage -> usage.phase().equals(PhaseWindows.BASELINE))
+            .map(Report.CpuUsage::coreCount)
+            .findFirst()
+            .orElse(null),
+        cpuUsage,
         hosts.size(),
         findings.counters());
   }

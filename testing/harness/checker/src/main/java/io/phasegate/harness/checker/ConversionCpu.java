@@ -1,6 +1,5 @@
 package io.phasegate.harness.checker;
 
-import io.phasegate.harness.history.Event;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,29 +33,9 @@ final class ConversionCpu {
     }
   }
 
-  double computeCpuSeconds(HostReport host) {
-    NavigableMap<Long, Double> samples = new TreeMap<>();
-    new Timeline(host.events())
-        .getEvents(Event.CpuSampled.class)
-        .forEach(sample -> samples.put(sample.timeMicros(), sample.cpuSeconds()));
-    if (samples.isEmpty()) {
-      return 0;
-    }
+  double computeCpuSeconds(CpuSamples samples) {
     return intervals.entrySet().stream()
-        .mapToDouble(
-            interval ->
-                interpolateSamples(samples, interval.getValue())
-                    - interpolateSamples(samples, interval.getKey()))
+        .mapToDouble(interval -> samples.computeCpuSeconds(interval.getKey(), interval.getValue()))
         .sum();
-  }
-
-  private static double interpolateSamples(NavigableMap<Long, Double> samples, long micros) {
-    Map.Entry<Long, Double> before = samples.floorEntry(micros);
-    Map.Entry<Long, Double> after = samples.higherEntry(micros);
-    if (before == null || after == null) {
-      return (before == null ? samples.firstEntry() : before).getValue();
-    }
-    double fraction = (double) (micros - before.getKey()) / (after.getKey() - before.getKey());
-    return before.getValue() + fraction * (after.getValue() - before.getValue());
   }
 }

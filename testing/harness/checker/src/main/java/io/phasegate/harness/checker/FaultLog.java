@@ -2,6 +2,7 @@ package io.phasegate.harness.checker;
 
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.Event.FaultKind;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,6 +88,33 @@ final class FaultLog {
         .mapToLong(Fault::injectedMicros)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the end of the repair delay that preceded {@code repair}. */
+  long getRepairStartMicros(Event.NodeRepaired repair) {
+    long killMicros =
+        getFaults(repair.nodeId(), FaultKind.KILL).stream()
+            .mapToLong(fault -> fault.start.timeMicros())
+            .filter(micros -> micros < repair.timeMicros())
+            .max()
+            .orElseThrow();
+    return Math.min(repair.timeMicros(), killMicros + repair.repairDelayMicros());
+  }
+
+  /** Returns the repairs, beginning with the one that copied the most. */
+  List<Report.Repair> listRepairs(Timeline timeline) {
+    return timeline.getEvents(Event.NodeRepaired.class).stream()
+        .sorted(Comparator.comparingLong(Event.NodeRepaired::copiedBytes).reversed())
+        .map(
+            repair -> {
+              long micros = repair.timeMicros() - getRepairStartMicros(repair);
+              return new Report.Repair(
+                  repair.nodeId(),
+                  micros / 1e3,
+                  repair.copiedBytes(),
+                  micros == 0 ? null : (double) repair.copiedBytes() / micros);
+            })
+        .toList();
   }
 
   /** Returns the faults during which {@code process} is not healthy. */

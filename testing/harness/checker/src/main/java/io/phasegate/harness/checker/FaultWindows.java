@@ -1,10 +1,12 @@
 package io.phasegate.harness.checker;
 
 import io.phasegate.harness.history.Event;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The periods in which a slow node must no longer show in the latencies. */
+/** The periods in which a slow node or a repair must not show in the latencies. */
 final class FaultWindows {
   /** The time that a cluster has to route around a slow node. */
   private static final long DETECTION_MICROS = 3_000_000;
@@ -13,7 +15,7 @@ final class FaultWindows {
 
   private final List<Window> windows;
 
-  FaultWindows(Timeline timeline) {
+  FaultWindows(Timeline timeline, FaultLog faults) {
     windows =
         timeline.getEvents(Event.NodeSlowed.class).stream()
             .map(
@@ -22,7 +24,15 @@ final class FaultWindows {
                         event.fault(),
                         event.timeMicros() + DETECTION_MICROS,
                         event.timeMicros() + event.durationMicros()))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    List<Event.NodeRepaired> repairs = timeline.getEvents(Event.NodeRepaired.class);
+    if (!repairs.isEmpty()) {
+      windows.add(
+          new Window(
+              "repair",
+              repairs.stream().mapToLong(faults::getRepairStartMicros).min().orElseThrow(),
+              repairs.stream().mapToLong(Event.NodeRepaired::timeMicros).max().orElseThrow()));
+    }
   }
 
   @Nullable Window findWindow(long micros) {

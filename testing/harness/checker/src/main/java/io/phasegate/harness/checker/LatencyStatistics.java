@@ -11,19 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /** Latency histograms by operation type and phase. */
 final class LatencyStatistics {
-  private static final double MINIMUM_WINDOW_SECONDS = 10;
-  private static final double ALLOWED_P99_RATIO = 1.2;
-  private static final double ALLOWED_P99_INCREASE_MILLIS = 1;
   private static final int SIGNIFICANT_DIGITS = 2;
 
   /** Separates the phase from the fault in the name of a fault's series. */
@@ -87,6 +80,20 @@ final class LatencyStatistics {
         .toList();
   }
 
+  /**
+   * Compares each phase before the switch with the redeployment, if that is long enough for a p99.
+   */
+  List<Report.Latency> summarizeRolloutLatencies() {
+    if (durationMicrosByPhase.getOrDefault(PhaseWindows.REDEPLOYMENT, 0L) / 1e6
+        < LatencyCondition.MINIMUM_WINDOW_SECONDS) {
+      return List.of();
+    }
+    return summarizePhases(phase -> PhaseWindows.REDEPLOYMENT).stream()
+        .filter(latency -> PhaseWindows.isBeforeSwitch(latency.phase()))
+        .filter(latency -> latency.baselineP99Millis() != null)
+        .toList();
+  }
+
   /** Compares each of the {@link FaultWindows} with the baseline stage. */
   List<Report.FaultLatency> summarizeFaultLatencies() {
     return histograms.entrySet().stream()
@@ -122,42 +129,6 @@ final class LatencyStatistics {
                     entry.getKey(), entry.getValue(), getBaselinePhase.apply(entry.getKey().phase)))
         .sorted(Comparator.comparing(Report.Latency::operation))
         .toList();
-  }
-
-  /** Returns the figures above their limit. A phase with paired windows is judged by those. */
-  static List<Report.Latency> listExceededLatencies(
-      List<Report.Latency> latencies, List<Report.Latency> pairedLatencies) {
-    Set<String> pairedPhases =
-        pairedLatencies.stream().map(Report.Latency::phase).collect(Collectors.toSet());
-    return Stream.concat(
-            latencies.stream().filter(latency -> !pairedPhases.contains(latency.phase())),
-            pairedLatencies.stream())
-        .filter(latency -> !isWithinLimit(latency))
-        .toList();
-  }
-
-  /** Returns whether p99 is within its limit. A phase of under 10 s has no limit. */
-  private static boolean isWithinLimit(Report.Latency latency) {
-    Double baseline = latency.baselineP99Millis();
-    return baseline == null
-        || latency.durationSeconds() < MINIMUM_WINDOW_SECONDS
-        || latency.p99Millis()
-            <= Math.max(ALLOWED_P99_RATIO * baseline, baseline + ALLOWED_P99_INCREASE_MILLIS);
-  }
-
-  /** Returns the highest ratio of a p99 to its baseline, among other phases of at least 10 s. */
-  static @Nullable Double findMaxP99Ratio(List<Report.Latency> latencies) {
-    return latencies.stream()
-        .filter(
-            latency ->
-                latency.durationSeconds() >= MINIMUM_WINDOW_SECONDS
-                    && !latency.phase().equals(PhaseWindows.BASELINE))
-        .flatMap(
-            latency ->
-                Stream.ofNullable(latency.baselineP99Millis())
-                    .map(baseline -> latency.p99Millis() / baseline))
-        .max(Comparator.naturalOrder())
-        .orElse(null);
   }
 
   private Report.Latency summarizeSeries(Series series, Histogram histogram, String baselinePhase) {

@@ -24,6 +24,7 @@ final class OperationCheck {
   private final List<Event.StateReceived> states;
   private final NavigableMap<Long, Long> completionMicrosByEpoch = new TreeMap<>();
   private final long excludedFromMicros;
+  private final long outdatedFromMicros;
   private final long[] operationCounts = new long[Operation.values().length];
 
   OperationCheck(
@@ -46,6 +47,12 @@ final class OperationCheck {
     for (Event.PhaseObserved phase : timeline.getEvents(Event.PhaseObserved.class)) {
       completionMicrosByEpoch.putIfAbsent(phase.completedEpoch(), phase.timeMicros());
     }
+    outdatedFromMicros =
+        timeline.getEvents(Event.UpgradeFinalized.class).stream()
+            .filter(upgrade -> upgrade.outdatedProcesses().contains(process.getName()))
+            .mapToLong(Event.UpgradeFinalized::timeMicros)
+            .min()
+            .orElse(Long.MAX_VALUE);
     excludedFromMicros =
         states.stream()
             .filter(state -> !process.isCapable(state.formats()))
@@ -55,13 +62,12 @@ final class OperationCheck {
                         .findEvictionMicros(
                             process.getName(), state.timeMicros(), /* minimumPauseMicros= */ 0)
                         .stream())
-            .min()
-            .orElse(Long.MAX_VALUE);
+            .reduce(outdatedFromMicros, Math::min);
   }
 
   /**
    * Returns whether the process was healthy throughout {@code entry}. A process that was evicted
-   * while the fleet moved beyond its codecs is not admitted again.
+   * while the fleet moved beyond its codecs or its build of Phasegate is not admitted again.
    */
   boolean isHealthy(HistoryEntry entry) {
     return !FaultLog.mayAffect(impairments, entry.getInvokedMicros(), entry.getCompletedMicros())
@@ -78,6 +84,9 @@ final class OperationCheck {
     }
     if (KeyPartitionCheck.READS.contains(operation)) {
       checkDecoding(entry);
+    } else if (KeyPartitionCheck.WRITES.contains(operation)
+        && entry.getInvokedMicros() > outdatedFromMicros) {
+      checkOutdatedWrite(entry);
     } else if (KeyPartitionCheck.WRITES.contains(operation) && entry.getOutcome() == Outcome.OK) {
       checkWriteEpoch(entry);
     }
@@ -122,6 +131,14 @@ final class OperationCheck {
       countAcceptedStaleWrite(
           write,
           "epoch=" + completion.getKey() + " was complete at timeMicros=" + completion.getValue());
+    }
+  }
+
+  private void checkOutdatedWrite(HistoryEntry write) {
+    if (write.getOutcome() == Outcome.OK) {
+      countAcceptedStaleWrite(write, "its build lacks the finalized cluster version");
+    } else if (write.isFailed() && write.getErrorCode() == ErrorCode.NOT_ADMITTED) {
+      findings.addCount("outdatedWriteCount", 1);
     }
   }
 

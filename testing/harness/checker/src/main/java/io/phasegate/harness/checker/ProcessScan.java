@@ -31,7 +31,7 @@ final class ProcessScan {
       ProcessHistory process, Timeline timeline, FaultLog faults, PhaseWindows windows) {
     this.process = process;
     this.windows = windows;
-    faultWindows = new FaultWindows(timeline);
+    faultWindows = new FaultWindows(timeline, faults);
     operationCheck = new OperationCheck(process, timeline, faults, windows, findings);
     killedMicros =
         faults.getFaults(process.getName(), FaultKind.KILL).stream()

@@ -3,6 +3,7 @@ package io.phasegate.harness.checker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a run. docs/workloads.md defines each field. */
@@ -17,8 +18,10 @@ public record Report(
     long staleWriteAcceptedCount,
     List<Change> changes,
     List<Double> revertMillis,
+    List<Repair> repairs,
     List<Latency> latencies,
     List<Latency> pairedLatencies,
+    List<Latency> rolloutLatencies,
     List<FaultLatency> faultLatencies,
     boolean latencyConditionHeld,
     @Nullable Double maxP99Ratio,
@@ -26,6 +29,8 @@ public record Report(
     boolean hitRatioConditionHeld,
     double evictedEntryMissRatio,
     double conversionCpuSeconds,
+    @Nullable Double baselineCoreCount,
+    List<CpuUsage> cpuUsage,
     int machineCount,
     Map<String, Long> counters) {
 
@@ -49,6 +54,13 @@ public record Report(
       @Nullable Double waitAfterRolloutMillis,
       @Nullable Double rollbackMillis) {}
 
+  /** The repair of one lost node, from the end of its repair delay. */
+  public record Repair(
+      String nodeId,
+      double durationMillis,
+      long copiedBytes,
+      @Nullable Double megabytesPerSecond) {}
+
   /** The latency of one operation type in one phase, from the scheduled send time. */
   public record Latency(
       String operation,
@@ -60,7 +72,15 @@ public record Report(
       @Nullable Double baselineP99Millis,
       double maxMillis) {}
 
-  /** A {@link Latency} from 3 s after a node's slowdown began until it ended. */
+  /** The mean number of busy cores in one phase, and of cores that the hypervisor withheld. */
+  public record CpuUsage(
+      String phase,
+      double durationSeconds,
+      double coreCount,
+      double stolenCoreCount,
+      Map<String, Double> coreCountsByGroup) {}
+
+  /** A {@link Latency} from 3 s after a node's slowdown began until it ended, or during repairs. */
   public record FaultLatency(
       String fault,
       String operation,
@@ -85,17 +105,10 @@ public record Report(
 
   /** Describes each p99 above its limit, and an excessive drop of the hit ratio. */
   public List<String> describeFailedConditions() {
-    List<String> failures = new ArrayList<>();
-    for (Latency latency : LatencyStatistics.listExceededLatencies(latencies, pairedLatencies)) {
-      failures.add(
-          "operation=%s has p99Millis=%s in phase=%s, above the limit for baselineP99Millis=%s"
-              .formatted(
-                  latency.operation(),
-                  latency.p99Millis(),
-                  latency.phase(),
-                  latency.baselineP99Millis()));
-    }
-
+    List<String> failures =
+        new ArrayList<>(
+            new LatencyCondition(latencies, pairedLatencies, rolloutLatencies, machineCount)
+                .describeFailures());
     if (!hitRatioConditionHeld) {
       failures.add(
           "cacheHitRatioDrop="
@@ -106,7 +119,20 @@ public record Report(
     return failures;
   }
 
-  /** Describes each p99 under a slowdown that is above twice its baseline. */
+  /** Describes a baseline stage that is too short for a valid result, if there is one. */
+  public Optional<String> describeShortBaseline() {
+    return latencies.stream()
+        .filter(latency -> latency.phase().equals(PhaseWindows.BASELINE))
+        .map(Latency::durationSeconds)
+        .filter(seconds -> seconds < LatencyCondition.MINIMUM_BASELINE_SECONDS)
+        .findFirst()
+        .map(
+            seconds ->
+                "phase=BASELINE has durationSeconds=%s; a valid result needs at least %s"
+                    .formatted(seconds, LatencyCondition.MINIMUM_BASELINE_SECONDS));
+  }
+
+  /** Describes each p99 under a slowdown or a repair that is above twice its baseline. */
   public List<String> describeExceededFaultLatencies() {
     return faultLatencies.stream()
         .filter(FaultLatency::exceedsLimit)

@@ -44,6 +44,18 @@ class OperationCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void reportsWriteOfPreviousBuildAfterFinalization() throws IOException {
+    run.logFinalization(100, "old");
+    oldProcess.recordSuccess(TABLE_WRITE, 100, 90, 95);
+    oldProcess.recordRefusal(TABLE_WRITE, 200, 101, ErrorCode.NOT_ADMITTED);
+    oldProcess.recordSuccess(TABLE_WRITE, 300, 110, 120);
+    newProcess.recordSuccess(TABLE_WRITE, 400, 130, 140);
+    Report report = run.assertViolations(Promise.P4);
+    assertThat(report.staleWriteAcceptedCount()).isEqualTo(1);
+    assertThat(report.counters()).containsEntry("outdatedWriteCount", 1L);
+  }
+
+  @Test
   void reportsOldEpochOnlyIfWriteBeganAfterStepWasComplete() throws IOException {
     run.logPhase(100, "MIGRATING", 3);
     newProcess.recordSuccess(TABLE_WRITE, 100, 99, 120).setEpoch(2);

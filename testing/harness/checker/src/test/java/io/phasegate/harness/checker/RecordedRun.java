@@ -77,8 +77,16 @@ final class RecordedRun {
     log.appendEvent(new Event.BackfillToggled(endMillis * 1000, false));
   }
 
+  void logFinalization(long millis, String outdatedProcess) {
+    log.appendEvent(new Event.UpgradeFinalized(millis * 1000, List.of(outdatedProcess)));
+  }
+
   void logCpuTime(long millis, double cpuSeconds) {
-    log.appendEvent(new Event.CpuSampled(millis * 1000, cpuSeconds));
+    log.appendEvent(
+        new Event.CpuSampled(
+            millis * 1000,
+            Map.of("web", cpuSeconds * 0.75, "table", cpuSeconds * 0.25),
+            cpuSeconds / 10));
   }
 
   void logFault(FaultKind kind, String target, long startMillis, long endMillis) {
@@ -93,6 +101,11 @@ final class RecordedRun {
             startMillis * 1000, faultId, kind, List.of(target), false, target.startsWith("cache")));
     log.appendEvent(new Event.FaultInjected(startMillis * 1000, faultId));
     return faultId;
+  }
+
+  void logRepair(String nodeId, long millis, long repairDelayMillis, long copiedBytes) {
+    log.appendEvent(
+        new Event.NodeRepaired(millis * 1000, nodeId, repairDelayMillis * 1000, copiedBytes));
   }
 
   void logHealStart(int faultId, long millis) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import io.phasegate.harness.checker.Report.ChangeOutcome;
+import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.Event.CommandKind;
 import io.phasegate.harness.history.Event.Stage;
 import io.phasegate.harness.history.HistoryEntry;
@@ -16,6 +17,8 @@ import io.phasegate.harness.spec.KeySlice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +106,23 @@ class ReportTest extends CheckerTestBase {
     assertThat(report.hitRatioConditionHeld()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 1", "0, 0"})
+  void judgesARepairFromTheEndOfItsDelay(int sendDelayMillis, int expectedFailureCount)
+      throws IOException {
+    recordCacheReads(run, newProcess, sendDelayMillis, 0);
+    run.logFaultStart(Event.FaultKind.KILL, "table-1", 21_000);
+    run.logRepair("table-1", 30_000, 5_000, 1_000_000_000);
+
+    Report report = run.createReport();
+    assertThat(report.repairs())
+        .containsExactly(new Report.Repair("table-1", 4_000, 1_000_000_000, 250.0));
+    assertThat(report.faultLatencies())
+        .extracting(Report.FaultLatency::operationCount)
+        .containsExactly(40L);
+    assertThat(report.describeExceededFaultLatencies()).hasSize(expectedFailureCount);
+  }
+
   @Test
   void mergesLatencyFromScheduledTimeAndHitRatioOfTwoHosts(@TempDir Path directory)
       throws IOException {
@@ -141,6 +161,84 @@ class ReportTest extends CheckerTestBase {
     assertThat(report.maxP99Ratio()).isCloseTo(5, within(0.1));
     assertThat(report.latencyConditionHeld()).isEqualTo(expectedHeld);
     assertThat(report.describeFailedConditions()).hasSize(expectedHeld ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // Latencies in microseconds: baseline, redeployment, rollout, migration.
+    "4000, 5400, 6400, 4900, ",
+    "4000, 5400, 6600, 4900, PENDING",
+    "4000, 4000, 5100, 4900, PENDING",
+    "4000, 5600, 5600, 4900, REDEPLOYMENT",
+    "4900, 6500, 6500, 4900, ",
+    "4900, 6700, 6500, 4900, REDEPLOYMENT",
+    "4000, 5400, 5400, 5100, MIGRATING",
+    "5100, 5100, 5100, 5100, BASELINE"
+  })
+  void judgesOnlyTheRolloutByTheRedeployment(
+      int baselineMicros,
+      int redeploymentMicros,
+      int rolloutMicros,
+      int migrationMicros,
+      @Nullable String expectedFailedPhase)
+      throws IOException {
+    run.logStage(10_000, Stage.BASELINE);
+    run.logStage(20_000, Stage.REDEPLOYMENT);
+    run.logStage(30_000, Stage.CHANGE);
+    run.logPhase(30_000, "PENDING", 1);
+    run.logPhase(40_000, "MIGRATING", 3);
+    run.logStage(50_000, Stage.VERIFICATION);
+    int[] latencyMicros = {baselineMicros, redeploymentMicros, rolloutMicros, migrationMicros};
+    for (int millis = 10_000; millis < 50_000; millis += 100) {
+      newProcess
+          .recordSuccess(CACHED_READ, ABSENT, millis, millis + 1)
+          .setScheduledMicros(1000L * (millis + 1) - latencyMicros[millis / 10_000 - 1]);
+    }
+
+    Report report = run.createReport();
+
+    assertThat(report.latencies()).hasSize(4);
+    assertThat(report.rolloutLatencies())
+        .extracting(Report.Latency::phase)
+        .containsExactly("PENDING");
+    assertThat(report.latencyConditionHeld()).isEqualTo(expectedFailedPhase == null);
+    assertThat(report.describeFailedConditions())
+        .hasSize(expectedFailedPhase == null ? 0 : 1)
+        .allMatch(failure -> failure.contains("phase=" + expectedFailedPhase));
+  }
+
+  @Test
+  void judgesTheRolloutByTheBaselineIfTheRedeploymentIsTooShort() throws IOException {
+    run.logStage(10_000, Stage.BASELINE);
+    run.logStage(20_000, Stage.REDEPLOYMENT);
+    run.logStage(21_000, Stage.CHANGE);
+    run.logStage(40_000, Stage.VERIFICATION);
+    for (int millis = 10_000; millis < 40_000; millis += 100) {
+      newProcess
+          .recordSuccess(CACHED_READ, ABSENT, millis, millis + (millis < 20_000 ? 1 : 9))
+          .setScheduledMicros(1000L * millis);
+    }
+
+    Report report = run.createReport();
+
+    assertThat(report.rolloutLatencies()).isEmpty();
+    assertThat(report.latencyConditionHeld()).isFalse();
+  }
+
+  @Test
+  void reportsMeanCoresOfEachPhaseAndGroup() throws IOException {
+    recordCacheReads(run, newProcess, 0, 0);
+    run.logCpuTime(0, 0);
+    run.logCpuTime(20_000, 80);
+    run.logCpuTime(40_000, 240);
+
+    Report report = run.createReport();
+
+    assertThat(report.baselineCoreCount()).isEqualTo(4);
+    assertThat(report.cpuUsage())
+        .containsExactly(
+            new Report.CpuUsage("BASELINE", 10, 4, 0.4, Map.of("web", 3.0, "table", 1.0)),
+            new Report.CpuUsage("MIGRATING", 20, 8, 0.8, Map.of("web", 6.0, "table", 2.0)));
   }
 
   private void recordSwitch() {

@@ -60,7 +60,8 @@ final class ClusterLayout {
         dataDirectory,
         network.getTlsDirectory().orElse(null),
         new CoordinatorConfig(
-            coordinators, topology.sessionTimeout(), topology.minBackfillConcurrency()),
+                coordinators, topology.sessionTimeout(), topology.minBackfillConcurrency())
+            .withRepairDelay(topology.repairDelay()),
         stores,
         new RelayConfig(relays, topology.relayGroups(), topology.batchInterval()));
   }

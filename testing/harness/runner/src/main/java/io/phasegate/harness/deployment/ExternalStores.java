@@ -2,19 +2,23 @@ package io.phasegate.harness.deployment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.harness.process.Supervisor;
+import io.phasegate.harness.servers.PgBouncer;
 import io.phasegate.harness.servers.PostgresInstallation;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.harness.servers.RedisServer;
+import io.phasegate.harness.servers.ReplicatedRedis;
 import io.phasegate.harness.servers.StoreServer;
 import io.phasegate.harness.setup.ExternalServers;
 import io.phasegate.protocol.StoreKind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -22,14 +26,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The PostgreSQL and Redis servers of one run. */
 public final class ExternalStores implements AutoCloseable {
   private final Map<String, StoreServer> servers = new LinkedHashMap<>();
   private final Map<StoreKind, StoreConfig> configs = new EnumMap<>(StoreKind.class);
   private final Set<String> killedNames = ConcurrentHashMap.newKeySet();
+  private final List<ReplicatedRedis> replicatedGroups = new ArrayList<>();
   private final ExternalServers setup;
   private final Supervisor supervisor;
+  private @Nullable PgBouncer pooler;
 
   /**
    * Keeps the servers' data in {@code workDirectory}, or in the system's temporary directory if
@@ -48,17 +55,20 @@ public final class ExternalStores implements AutoCloseable {
   Map<StoreKind, StoreConfig> startServers() throws IOException, InterruptedException {
     ExternalServers.Postgres postgres = setup.postgres();
     if (postgres != null) {
-      StoreServer server =
+      PostgresServer server =
           PostgresServer.start(
               supervisor.getDirectory(), supervisor::startProcess, postgres.settings());
       servers.put(ExternalServers.POSTGRES_NAME, server);
+      String url = server.getUri();
+      if (postgres.pgbouncer() != null) {
+        pooler =
+            new PgBouncer(
+                supervisor.getDirectory(), server, supervisor::startProcess, postgres.pgbouncer());
+        url = pooler.getUri();
+      }
       StoreConfig config =
           new StoreConfig(
-              "postgres",
-              1,
-              1,
-              List.of(),
-              postgres.options().deepCopy().put("url", server.getUri()));
+              "postgres", 1, 1, List.of(), postgres.options().deepCopy().put("url", url));
       configs.put(StoreKind.TABLE, config);
       configs.put(StoreKind.QUEUE, config);
     }
@@ -73,10 +83,32 @@ public final class ExternalStores implements AutoCloseable {
         uris.add(server.getUri());
       }
     }
+    ExternalServers.RedisPrimaries primaries = setup.redisPrimaries();
+    if (primaries != null) {
+      for (ReplicatedRedis.Discovery discovery : primaries.groups()) {
+        replicatedGroups.add(
+            new ReplicatedRedis(
+                supervisor.getDirectory().resolve("redis-group-" + (replicatedGroups.size() + 1)),
+                supervisor::startProcess,
+                discovery));
+      }
+      redisOptions =
+          new ObjectMapper()
+              .valueToTree(
+                  Map.of(
+                      "primaries",
+                      replicatedGroups.stream().map(ReplicatedRedis::getOptions).toList(),
+                      "formatsAllowedToMiss",
+                      primaries.formatsAllowedToMiss()));
+    }
     if (!redisOptions.isEmpty()) {
       configs.put(StoreKind.CACHE, new StoreConfig("redis", 1, 1, List.of(), redisOptions));
     }
     return configs;
+  }
+
+  ReplicatedRedis getReplicatedGroup(int index) {
+    return replicatedGroups.get(index);
   }
 
   StoreServer getServer(String name) {
@@ -103,7 +135,11 @@ public final class ExternalStores implements AutoCloseable {
   @Override
   public void close() {
     try (supervisor) {
+      if (pooler != null) {
+        pooler.close();
+      }
       servers.values().forEach(StoreServer::close);
+      replicatedGroups.forEach(ReplicatedRedis::close);
     }
   }
 }

@@ -1,19 +1,29 @@
 package io.phasegate.harness.deployment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.ManagedProcess;
 import io.phasegate.harness.process.Network;
 import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.process.RunFailure;
+import io.phasegate.harness.servers.ReplicatedRedis;
 import io.phasegate.harness.servers.StoreServer;
+import io.phasegate.harness.setup.PhasegateBuild;
+import io.phasegate.internal.node.ClusterNode;
+import io.phasegate.internal.node.NodeKind;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.EvictMembers;
+import io.phasegate.internal.spi.PrimaryLease;
+import io.phasegate.protocol.PrimaryGrant;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
 /** Injects and ends faults of processes, disks, clocks and the network. */
@@ -25,6 +35,8 @@ public final class FaultInjector {
     /** The image from {@link FaultInjector#saveDisks}. */
     OLD
   }
+
+  private static final Duration GRANT_TIMEOUT = Duration.ofMinutes(1);
 
   private final ClusterConfig cluster;
   private final ExternalStores externalStores;
@@ -47,7 +59,7 @@ public final class FaultInjector {
     this.network = network;
     this.operator = operator;
     this.log = log;
-    this.faults = new FaultLog(cluster, externalStores, fleet, log);
+    this.faults = new FaultLog(cluster, operator.getPlacement(), externalStores, fleet, log);
   }
 
   /** Sends SIGKILL. */
@@ -123,6 +135,42 @@ public final class FaultInjector {
                 EvictMembers.newBuilder().setInstance(name.replace("redis", "cache-server"))));
   }
 
+  /** Changes the primary of a cache group, and waits until the step that grants it is complete. */
+  public void failOverGroup(int groupIndex, Failover failover)
+      throws IOException, InterruptedException {
+    log.printProgress("Failing over cache group " + (groupIndex + 1) + " by " + failover);
+    ReplicatedRedis group = externalStores.getReplicatedGroup(groupIndex);
+    // No process becomes unhealthy, and a planned failover explains no miss.
+    int faultId =
+        faults.recordServerKill("redis-group-" + (groupIndex + 1), failover != Failover.PLANNED);
+    failover.injectFault(group);
+    faults.recordInjection(faultId);
+    String runId = group.getPrimary().readInfoField("run_id");
+    operator.waitUntil(
+        "the primary with runId=" + runId + " has its grant",
+        status -> {
+          PrimaryGrant grant = PrimaryLease.getGrant(status.getCommittedState(), groupIndex);
+          return grant.getMode() == PrimaryGrant.Mode.ACTIVE
+              && grant.getRunId().equals(runId)
+              && status.getCompletedEpoch() >= grant.getChangeEpoch();
+        },
+        GRANT_TIMEOUT);
+    failover.endFault(group);
+    faults.recordEnd(faultId);
+  }
+
+  /** Records that the replicas of a killed node run elsewhere. A spare takes a cache node's ID. */
+  public void recordRepair(String nodeId, long copiedBytes) {
+    log.printProgress(nodeId + " is repaired");
+    Instance node = fleet.getInstancesInState(List.of(nodeId), Instance.State.KILLED).get(0);
+    long delayMicros = TimeUnit.MICROSECONDS.convert(cluster.coordinator().repairDelay());
+    log.appendEvent(
+        micros -> new Event.NodeRepaired(micros, node.processName, delayMicros, copiedBytes));
+    if (ClusterNode.getNode(cluster, nodeId).kind() == NodeKind.CACHE) {
+      faults.recordEnd(node.faultId);
+    }
+  }
+
   /** Sends SIGSTOP. */
   public void pauseInstances(List<String> names) throws IOException, InterruptedException {
     log.printProgress("Pausing " + names);
@@ -181,6 +229,28 @@ public final class FaultInjector {
     fleet.startInstances(instances);
     // The fault of a killed application never ends, because its successor has another name.
     nodes.forEach(node -> faults.recordEnd(node.faultId));
+  }
+
+  /**
+   * Moves running instances to {@code build}, all at once. The nodes stop cleanly, which counts as
+   * a kill until they are ready again. An application stops when its successor is ready.
+   */
+  public void replaceBuild(List<String> names, PhasegateBuild build)
+      throws IOException, InterruptedException {
+    log.printProgress("Moving " + RunLog.abbreviateNames(names) + " to build=" + build);
+    Map<Boolean, List<Instance>> instancesByIsNode =
+        fleet.getInstancesInState(names, Instance.State.RUNNING).stream()
+            .collect(Collectors.partitioningBy(Instance::isNode));
+    List<Instance> nodes = requireNonNull(instancesByIsNode.get(true));
+    startFaults(Instance.getNames(nodes), Event.FaultKind.KILL, Instance.State.KILLED);
+    Fleet.stopProcesses(Instance.getProcesses(nodes));
+    for (Instance node : nodes) {
+      faults.recordInjection(node.faultId);
+      node.build = build;
+    }
+    fleet.startInstances(nodes);
+    nodes.forEach(node -> faults.recordEnd(node.faultId));
+    fleet.replaceApplications(requireNonNull(instancesByIsNode.get(false)), build);
   }
 
   private void replaceDisk(Instance node, DiskState disk) throws IOException {

@@ -3,6 +3,7 @@ package io.phasegate.harness.deployment;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.internal.config.KnownPlacement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Set;
 /** Records each fault for the checker, with the processes that it makes unhealthy. Thread-safe. */
 final class FaultLog {
   private final ClusterConfig cluster;
+  private final KnownPlacement placement;
   private final ExternalStores externalStores;
   private final Fleet fleet;
   private final RunLog log;
@@ -20,8 +22,14 @@ final class FaultLog {
   private final Map<Integer, String> killedNodesByFaultId = new HashMap<>();
   private int faultCount;
 
-  FaultLog(ClusterConfig cluster, ExternalStores externalStores, Fleet fleet, RunLog log) {
+  FaultLog(
+      ClusterConfig cluster,
+      KnownPlacement placement,
+      ExternalStores externalStores,
+      Fleet fleet,
+      RunLog log) {
     this.cluster = cluster;
+    this.placement = placement;
     this.externalStores = externalStores;
     this.fleet = fleet;
     this.log = log;
@@ -93,7 +101,11 @@ final class FaultLog {
   }
 
   private Reachability getReachability() {
-    return new Reachability(cluster, Set.copyOf(downNodesByFaultId.values()), getFilters());
+    return new Reachability(
+        cluster,
+        placement.getPlacement(cluster),
+        Set.copyOf(downNodesByFaultId.values()),
+        getFilters());
   }
 
   /** Returns the filters of all partitions that have not ended. */

@@ -3,6 +3,7 @@ package io.phasegate.harness.deployment;
 import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.core.runtime.ThreadTimes;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.rpc.SystemEnvironment;
 import java.time.Duration;
@@ -53,6 +54,11 @@ final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public EventLoop createBorrowingLoop(String name) {
+    return system.createBorrowingLoop(name);
+  }
+
+  @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
     return system.createWorkerPool(name, threadCount);
   }
@@ -60,6 +66,11 @@ final class FaultyEnvironment implements Environment {
   @Override
   public WorkerPool createBackgroundPool(String name, int threadCount) {
     return system.createBackgroundPool(name, threadCount);
+  }
+
+  @Override
+  public ThreadTimes sampleRequestThreadTimes() {
+    return system.sampleRequestThreadTimes();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.phasegate.harness.process.ManagedProcess;
 import io.phasegate.harness.process.RunFailure;
+import io.phasegate.harness.setup.PhasegateBuild;
 import io.phasegate.harness.setup.Release;
 import io.phasegate.harness.setup.Setup;
 import java.io.IOException;
@@ -24,13 +25,15 @@ public final class Fleet {
   Fleet(Setup setup, ProcessLauncher launcher, RunLog log) {
     this.launcher = launcher;
     this.log = log;
+    PhasegateBuild firstBuild =
+        setup.previousBuildCommand() == null ? PhasegateBuild.CURRENT : PhasegateBuild.PREVIOUS;
     setup
         .getGroups()
         .forEach(
             (groupName, group) ->
                 setup
                     .resolveName(groupName)
-                    .forEach(name -> instances.put(name, new Instance(name, group))));
+                    .forEach(name -> instances.put(name, new Instance(name, group, firstBuild))));
   }
 
   List<Instance> getInstances(Collection<String> names) {
@@ -87,6 +90,27 @@ public final class Fleet {
     }
   }
 
+  /** Replaces the processes of running applications by those of {@code build}. */
+  void replaceApplications(List<Instance> applications, PhasegateBuild build)
+      throws IOException, InterruptedException {
+    List<ManagedProcess> replaced = getRunningProcesses(applications);
+    applications.forEach(instance -> instance.build = build);
+    startInstances(applications);
+    stopProcesses(replaced);
+  }
+
+  /** Returns the names of the paused or running processes of the previous build. */
+  public List<String> listOutdatedProcesses() {
+    return findInstances(
+            instance ->
+                instance.build == PhasegateBuild.PREVIOUS
+                    && (instance.state == Instance.State.RUNNING
+                        || instance.state == Instance.State.PAUSED))
+        .stream()
+        .map(instance -> instance.processName)
+        .toList();
+  }
+
   /** Stops the running processes of the instances cleanly. */
   public void stopInstances(List<String> names) throws InterruptedException {
     stopSelectedInstances(
@@ -111,7 +135,7 @@ public final class Fleet {
         selected.stream().filter(instance -> instance.state == Instance.State.RUNNING).toList());
   }
 
-  private static void stopProcesses(List<ManagedProcess> processes) throws InterruptedException {
+  static void stopProcesses(List<ManagedProcess> processes) throws InterruptedException {
     processes.forEach(ManagedProcess::requestStop);
     for (ManagedProcess process : processes) {
       process.waitUntilStopped();

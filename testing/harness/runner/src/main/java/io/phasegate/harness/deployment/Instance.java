@@ -2,6 +2,7 @@ package io.phasegate.harness.deployment;
 
 import io.phasegate.harness.process.ManagedProcess;
 import io.phasegate.harness.setup.NodeGroup;
+import io.phasegate.harness.setup.PhasegateBuild;
 import io.phasegate.harness.setup.ProcessGroup;
 import io.phasegate.harness.setup.Release;
 import java.util.List;
@@ -38,10 +39,12 @@ final class Instance {
   volatile long pauseStartNanos;
 
   volatile @Nullable Release release;
+  volatile PhasegateBuild build;
   final AtomicLong clockOffsetMillis = new AtomicLong();
   final AtomicInteger startCount = new AtomicInteger();
 
-  Instance(String name, ProcessGroup group) {
+  Instance(String name, ProcessGroup group, PhasegateBuild build) {
+    this.build = build;
     this.name = name;
     this.group = group;
     this.processName = name;

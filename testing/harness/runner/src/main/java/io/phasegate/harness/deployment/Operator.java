@@ -2,17 +2,25 @@ package io.phasegate.harness.deployment;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.process.RunFailure;
+import io.phasegate.internal.config.KnownPlacement;
+import io.phasegate.internal.config.PlacementEntries;
 import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.membership.ChangePhases;
+import io.phasegate.internal.protocol.AddNodes;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.ChangeStatus;
 import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.GetPlacementRequest;
 import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.PlacementStatus;
 import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.internal.rpc.PlacementMethods;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.Transport;
@@ -20,7 +28,10 @@ import io.phasegate.rpc.netty.NettyTransport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -30,6 +41,7 @@ public final class Operator implements AutoCloseable {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);
 
   private final SystemEnvironment environment = new SystemEnvironment();
+  private final ClusterConfig cluster;
   private final Transport transport;
   private final AdminClient admin;
   private final RunLog log;
@@ -42,6 +54,7 @@ public final class Operator implements AutoCloseable {
   private record Observation(long changeId, Phase phase, long completedEpoch) {}
 
   Operator(ClusterConfig cluster, RunLog log, Machines machines) {
+    this.cluster = cluster;
     this.transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
     this.admin =
         new AdminClient(
@@ -65,15 +78,46 @@ public final class Operator implements AutoCloseable {
   }
 
   public void executeCommand(AdminCommand.Builder command) throws InterruptedException {
+    awaitResult("command=" + command.getActionCase(), admin.executeCommand(command));
+  }
+
+  private static <R> R awaitResult(String description, CompletableFuture<R> result)
+      throws InterruptedException {
     try {
-      admin.executeCommand(command).get();
+      return result.get();
     } catch (ExecutionException e) {
-      throw new RunFailure(
-          "command="
-              + command.getActionCase()
-              + " failed: "
-              + PhasegateException.from(e).getMessage());
+      throw new RunFailure(description + " failed: " + PhasegateException.from(e).getMessage());
     }
+  }
+
+  public void addNodes(List<String> nodeIds) throws InterruptedException {
+    AddNodes.Builder command = AddNodes.newBuilder();
+    for (Map.Entry<StoreKind, StoreConfig> store : cluster.stores().entrySet()) {
+      store.getValue().listAllNodes().stream()
+          .filter(node -> nodeIds.contains(node.id()))
+          .forEach(node -> command.addNodes(PlacementEntries.describeNode(store.getKey(), node)));
+    }
+    executeCommand(AdminCommand.newBuilder().setAddNodes(command));
+  }
+
+  /** Returns the number of slots of each member, and updates {@link #getPlacement}. */
+  public Map<String, Integer> countSlots() throws InterruptedException {
+    Map<String, Integer> counts = new TreeMap<>();
+    for (PlacementStatus store : awaitResult("the status request", admin.getPlacements())) {
+      store.getNodesList().forEach(node -> counts.put(node.getId(), node.getShardsCount()));
+      getPlacement()
+          .merge(
+              awaitResult(
+                  "the placement request",
+                  admin.call(
+                      PlacementMethods.GET,
+                      GetPlacementRequest.newBuilder().setStore(store.getStore()).build())));
+    }
+    return counts;
+  }
+
+  KnownPlacement getPlacement() {
+    return transport.getPlacement();
   }
 
   /** Requests the status once. A scenario may keep the coordinator unavailable for any time. */

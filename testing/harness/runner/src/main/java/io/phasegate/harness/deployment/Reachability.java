@@ -5,6 +5,7 @@ import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.internal.config.Placement;
 import io.phasegate.protocol.StoreKind;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +18,13 @@ import java.util.stream.IntStream;
  *
  * @param downNodes the IDs of the nodes that are killed, paused or still recovering
  */
-record Reachability(ClusterConfig cluster, Set<String> downNodes, List<PacketFilter> filters) {
+record Reachability(
+    ClusterConfig cluster, Placement placement, Set<String> downNodes, List<PacketFilter> filters) {
+  /** For a cluster in which no replica has moved. */
+  Reachability(ClusterConfig cluster, Set<String> downNodes, List<PacketFilter> filters) {
+    this(cluster, Placement.of(cluster), downNodes, filters);
+  }
+
   boolean hasAllQuorums() {
     return hasAllQuorums(nodeId -> true);
   }
@@ -31,7 +38,9 @@ record Reachability(ClusterConfig cluster, Set<String> downNodes, List<PacketFil
                     .allMatch(
                         shard ->
                             hasQuorum(
-                                entry.getKey(), entry.getValue().getReplicas(shard), isReachable)));
+                                entry.getKey(),
+                                placement.getReplicas(entry.getKey(), shard),
+                                isReachable)));
   }
 
   /** Returns whether most replicas are down in a cache shard that {@code nodeId} replicates. */
@@ -61,12 +70,10 @@ record Reachability(ClusterConfig cluster, Set<String> downNodes, List<PacketFil
                   .filter(
                       relayId -> !downNodes.contains(relayId) && areConnected(instance, relayId))
                   .toList();
-      for (StoreConfig store : cluster.stores().values()) {
-        relay.selectGroup(store.nodes(), group).stream()
-            .map(NodeConfig::id)
-            .filter(nodeId -> callers.stream().anyMatch(caller -> areConnected(caller, nodeId)))
-            .forEach(nodeIds::add);
-      }
+      placement.listRelayedNodes(group).stream()
+          .map(NodeConfig::id)
+          .filter(nodeId -> callers.stream().anyMatch(caller -> areConnected(caller, nodeId)))
+          .forEach(nodeIds::add);
     }
     return nodeIds;
   }

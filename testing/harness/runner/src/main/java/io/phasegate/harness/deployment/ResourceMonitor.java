@@ -19,11 +19,14 @@ import java.util.stream.Collectors;
 /** Samples the CPU time and memory of the run's processes. Thread-safe. */
 final class ResourceMonitor {
   private static final Pattern PROPORTIONAL_SET_SIZE = Pattern.compile("Pss: +([0-9]+) kB");
+  private static final Path PROCESSOR_STATISTICS = Path.of("/proc/stat");
+  private static final int STEAL_COLUMN = 8;
+  private static final double TICKS_PER_SECOND = 100;
 
   private final Map<ManagedProcess, Long> sampledCpuMillis = new HashMap<>();
   private final Map<String, Long> recentCpuMillisByGroup = new TreeMap<>();
   private final Map<ManagedProcess, Integer> memoryLimitsMiB = new ConcurrentHashMap<>();
-  private long totalCpuMillis;
+  private final Map<String, Double> cpuSecondsByGroup = new TreeMap<>();
   private long recentStartNanos = System.nanoTime();
 
   synchronized void addProcess(ManagedProcess process, int memoryLimitMiB) {
@@ -33,8 +36,8 @@ final class ResourceMonitor {
     }
   }
 
-  /** Returns the CPU time of all processes. An exited process counts up to its last sample. */
-  synchronized double sampleCpuSeconds() {
+  /** Returns the CPU time of each group. An exited process counts up to its last sample. */
+  synchronized Map<String, Double> sampleCpuSeconds() {
     sampledCpuMillis.keySet().removeIf(process -> !process.getHandle().isAlive());
     sampledCpuMillis.replaceAll(
         (process, previousMillis) -> {
@@ -45,12 +48,21 @@ final class ResourceMonitor {
                   .totalCpuDuration()
                   .map(Duration::toMillis)
                   .orElse(previousMillis);
-          totalCpuMillis += cpuMillis - previousMillis;
-          recentCpuMillisByGroup.merge(
-              Setup.getGroupName(process.getName()), cpuMillis - previousMillis, Long::sum);
+          String group = Setup.getGroupName(process.getName());
+          cpuSecondsByGroup.merge(group, (cpuMillis - previousMillis) / 1e3, Double::sum);
+          recentCpuMillisByGroup.merge(group, cpuMillis - previousMillis, Long::sum);
           return cpuMillis;
         });
-    return totalCpuMillis / 1000.0;
+    return Map.copyOf(cpuSecondsByGroup);
+  }
+
+  /** Returns the machine's steal time since its boot, or 0 if the system is not Linux. */
+  static double readStealSeconds() throws IOException {
+    if (!Files.exists(PROCESSOR_STATISTICS)) {
+      return 0;
+    }
+    String totals = Files.readAllLines(PROCESSOR_STATISTICS).get(0);
+    return Long.parseLong(totals.split(" +", -1)[STEAL_COLUMN]) / TICKS_PER_SECOND;
   }
 
   /** Describes the cores that each group has used since the previous call. */

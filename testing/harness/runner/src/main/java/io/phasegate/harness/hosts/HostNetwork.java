@@ -44,6 +44,9 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   /** Keeps a host's report small, and the status polls cheap for a coordinator of thousands. */
   private static final int SAMPLING_INTERVAL_FACTOR = 10;
 
+  private static final long MIN_PRINTED_WAIT_MILLIS = 1000;
+
+  private final RunLog log;
   private final Placement placement;
   private final HostOptions options;
   private final Host localHost;
@@ -56,11 +59,12 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   private volatile List<PacketFilter> currentFilters = List.of();
 
   public HostNetwork(Placement placement, HostOptions options, Duration runTimeout, RunLog log) {
+    this.log = log;
     this.placement = placement;
     this.options = options;
     List<Host> hosts = placement.getHosts();
     localHost = hosts.get(options.index());
-    transport = new NettyTransport(1, TlsCredentials.load(options.tlsDirectory(), Role.NODE));
+    transport = new NettyTransport(1, TlsCredentials.load(options.tlsDirectory(), Role.RELAY));
     transport.listenForProbes(new Address(localHost.address(), PROBE_PORT), localHost.index());
     Address serverAddress = new Address(hosts.get(0).address(), PROGRESS_PORT);
     if (options.index() == 0) {
@@ -180,7 +184,12 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   @Override
   public void beginAction(String actionName) throws InterruptedException {
     if (currentFilters.isEmpty()) {
+      long startNanos = System.nanoTime();
       exchange.waitForHosts();
+      long waitMillis = (System.nanoTime() - startNanos) / 1_000_000;
+      if (waitMillis >= MIN_PRINTED_WAIT_MILLIS) {
+        log.printProgress("The other hosts took waitMillis=" + waitMillis + " longer");
+      }
     }
     usage.beginAction(actionName);
   }

@@ -24,7 +24,7 @@ interface ProgressExchange extends AutoCloseable {
           HostProgress.parser(),
           RunProgress.parser(),
           Priority.CONTROL,
-          Set.of(Role.NODE));
+          Set.of(Role.RELAY));
 
   /** Waits until every host is here or lost. */
   void waitForHosts() throws InterruptedException;

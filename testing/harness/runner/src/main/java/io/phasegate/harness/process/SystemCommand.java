@@ -6,12 +6,15 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.List;
 
-/** Runs short operating system commands. */
-final class SystemCommand {
+/** Runs operating system commands. */
+public final class SystemCommand {
   private SystemCommand() {}
 
-  /** Runs {@code command} with {@code input}, and throws with its output if it fails. */
-  static void runCommand(List<String> command, String input)
+  /**
+   * Runs {@code command} with {@code input}, and returns its output, or throws with it if the
+   * command fails.
+   */
+  public static String runCommand(List<String> command, String input)
       throws IOException, InterruptedException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try (Writer writer = process.outputWriter(UTF_8)) {
@@ -23,5 +26,6 @@ final class SystemCommand {
           "`%s` failed with exitCode=%d: %s"
               .formatted(String.join(" ", command), process.exitValue(), output));
     }
+    return output;
   }
 }

@@ -20,6 +20,8 @@ public record FleetGroup(
     Integer processes,
     Integer sessionsPerProcess,
     Integer sendingSessionsPerProcess,
+    boolean separateSessions,
+    int poolSize,
     int backfillThreadsPerProcess,
     double churnPerSecond,
     List<Task.Traffic> traffic,
@@ -44,6 +46,8 @@ public record FleetGroup(
     jvmOptions = requireNonNullElse(jvmOptions, List.of());
     checkRange("processes", processes, 1, MAX_INSTANCE_COUNT);
     checkRange("backfillThreadsPerProcess", backfillThreadsPerProcess, 0, 1024);
+    checkRange(
+        "poolSize", poolSize, 0, separateSessions && backfillThreadsPerProcess == 0 ? 1024 : 0);
     checkRange("churnPerSecond", churnPerSecond, 0, 100_000);
     checkRange("staleWritesPerSecond", staleWritesPerSecond, 0, 10_000_000);
     checkRange("memoryLimitMiB", memoryLimitMiB, 0, Integer.MAX_VALUE);
@@ -63,6 +67,8 @@ public record FleetGroup(
     return new Task.Serve(
         sessionsPerProcess,
         sendingSessionsPerProcess,
+        separateSessions,
+        poolSize,
         churnPerSecond / processes,
         backfillThreadsPerProcess,
         traffic.stream()

@@ -6,6 +6,7 @@ import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import io.phasegate.harness.spec.Task;
 import io.phasegate.internal.node.NodeKind;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,11 +15,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Everything in a scenario that does not change with time. Its methods are pure. */
 public record Setup(
     Path releaseDirectory,
+    @Nullable Path previousBuildCommand,
     List<String> jvmOptions,
+    Duration statusInterval,
     Topology topology,
     Data data,
     Map<String, FleetGroup> fleet) {

@@ -15,6 +15,7 @@ public record Topology(
     NetworkMode network,
     Duration sessionTimeout,
     Double minBackfillConcurrency,
+    Duration repairDelay,
     NodeGroup coordinator,
     @Nullable NodeGroup table,
     @Nullable NodeGroup queue,
@@ -37,11 +38,12 @@ public record Topology(
     minBackfillConcurrency =
         requireNonNullElse(
             minBackfillConcurrency, CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY);
+    repairDelay = requireNonNullElse(repairDelay, CoordinatorConfig.DEFAULT_REPAIR_DELAY);
     requireSetting("coordinator", coordinator);
     relayGroups = requireNonNullElse(relayGroups, RelayConfig.DEFAULT_GROUP_COUNT);
     batchInterval = requireNonNullElse(batchInterval, Duration.ZERO);
     servers = requireNonNullElse(servers, ExternalServers.NONE);
-    if (network != NetworkMode.LOOPBACK && !servers.listNames().isEmpty()) {
+    if (network != NetworkMode.LOOPBACK && !servers.isEmpty()) {
       throw new IllegalArgumentException("servers requires network=loopback");
     }
   }
@@ -52,7 +54,7 @@ public record Topology(
           case COORDINATOR -> coordinator;
           case TABLE -> servers.postgres() == null ? table : null;
           case QUEUE -> servers.postgres() == null ? queue : null;
-          case CACHE -> servers.redisCount() == 0 ? cache : null;
+          case CACHE -> servers.hasRedis() ? null : cache;
           case RELAY -> relay;
         });
   }

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 /**
  * Bounds on fields of the report, by their JSON pointer without the leading slash.
  *
- * @param benchmark whether a run with no fault must meet the latency and hit ratio conditions
+ * @param benchmark whether a run with no fault must have a baseline of 30 s, and meet the latency
+ *     and hit ratio conditions
  */
 public record Expectations(
     Map<String, BigDecimal> minimums, Map<String, BigDecimal> maximums, boolean benchmark) {
@@ -33,7 +34,9 @@ public record Expectations(
             streamFailures(fields, maximums, "at most", comparison -> comparison <= 0),
             benchmark ? report.describeExceededFaultLatencies().stream() : Stream.<String>empty(),
             benchmark && report.faultCount() == 0
-                ? report.describeFailedConditions().stream()
+                ? Stream.concat(
+                    report.describeShortBaseline().stream(),
+                    report.describeFailedConditions().stream())
                 : Stream.<String>empty())
         .flatMap(failures -> failures)
         .toList();

@@ -4,6 +4,7 @@ import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.phasegate.harness.deployment.Failover;
 import io.phasegate.harness.deployment.FaultInjector;
 import io.phasegate.harness.deployment.RunLog;
 import io.phasegate.harness.deployment.Slowdown;
@@ -67,6 +68,26 @@ final class FaultActions {
     @Override
     public void run(Branch branch) throws InterruptedException {
       branch.getFaultInjector().loseRedisServer(name);
+    }
+  }
+
+  record FailOver(int group, Failover kind) implements Action {
+    @Override
+    public void validate(Setup setup) {
+      requireSetting("kind", kind);
+      int groupCount =
+          requireSetting(
+                  "topology.servers.redisPrimaries", setup.topology().servers().redisPrimaries())
+              .groups()
+              .size();
+      if (group < 1 || group > groupCount) {
+        throw new IllegalArgumentException("group=" + group + " must be from 1 to " + groupCount);
+      }
+    }
+
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      branch.getFaultInjector().failOverGroup(group - 1, kind);
     }
   }
 

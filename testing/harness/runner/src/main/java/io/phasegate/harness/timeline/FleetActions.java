@@ -97,7 +97,17 @@ final class FleetActions {
   private static ManagedProcess startIdleSession(Branch branch, Release release)
       throws IOException {
     Task task =
-        new Task.Serve(/* sessionCount= */ 1, 0, 0, 0, List.of(), 0, 0, /* maxInFlightCount= */ 1);
+        new Task.Serve(
+            /* sessionCount= */ 1,
+            0,
+            /* separateSessions= */ false,
+            0,
+            0,
+            0,
+            List.of(),
+            0,
+            0,
+            /* maxInFlightCount= */ 1);
     return branch
         .getFleet()
         .startProgram("admission", new Program(release, task, List.of(), List.of()));

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** A validated scenario file. */
 public final class Scenario {
@@ -27,7 +28,9 @@ public final class Scenario {
   record Document(
       Long seed,
       Duration timeout,
+      Duration statusInterval,
       String releaseDirectory,
+      @Nullable String previousBuildCommand,
       List<String> jvmOptions,
       Topology topology,
       Data data,
@@ -39,7 +42,7 @@ public final class Scenario {
     Document {
       seed = requireNonNullElse(seed, 1L);
       timeout = requireNonNullElse(timeout, Duration.ofHours(1));
-
+      statusInterval = requireNonNullElse(statusInterval, Duration.ofMillis(10));
       jvmOptions = requireNonNullElse(jvmOptions, List.of());
       expectedMinimums = requireNonNullElse(expectedMinimums, Map.of());
       expectedMaximums = requireNonNullElse(expectedMaximums, Map.of());
@@ -51,7 +54,11 @@ public final class Scenario {
     this.setup =
         new Setup(
             Path.of(requireSetting("releaseDirectory", document.releaseDirectory())),
+            document.previousBuildCommand() == null
+                ? null
+                : Path.of(document.previousBuildCommand()),
             document.jvmOptions(),
+            document.statusInterval(),
             requireSetting("topology", document.topology()),
             requireSetting("data", document.data()),
             requireSetting("fleet", document.fleet()));

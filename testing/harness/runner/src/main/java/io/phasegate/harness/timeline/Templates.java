@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.internal.rpc.config.YamlFiles;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,16 +25,20 @@ final class Templates {
   static JsonNode expandFile(Path file) {
     ObjectNode settings = readWithBases(file, 0);
     JsonNode variables = settings.remove("variables");
-    return variables == null ? settings : substituteVariables(settings, variables);
+    // The value of a variable can refer to other variables, one level deep.
+    return variables == null
+        ? settings
+        : substituteVariables(settings, substituteVariables(variables, variables));
   }
 
   private static ObjectNode readWithBases(Path file, int depth) {
     checkRange("the depth of extends", depth, 0, MAX_EXTENSION_DEPTH);
     ObjectNode settings = YamlFiles.readFile(file, ObjectNode.class);
-    if (settings.hasNonNull("releaseDirectory")) {
-      Path directory =
-          file.toAbsolutePath().resolveSibling(settings.get("releaseDirectory").asText());
-      settings.put("releaseDirectory", directory.normalize().toString());
+    for (String name : List.of("releaseDirectory", "previousBuildCommand")) {
+      if (settings.hasNonNull(name)) {
+        Path path = file.toAbsolutePath().resolveSibling(settings.get(name).asText());
+        settings.put(name, path.normalize().toString());
+      }
     }
     JsonNode bases = requireNonNullElse(settings.remove("extends"), settings.arrayNode());
     if (!bases.isArray()) {

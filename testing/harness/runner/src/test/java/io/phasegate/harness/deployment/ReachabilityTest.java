@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReachabilityTest {
-  private static final NodeGroup THREE_NODES = new NodeGroup(3, 1, null, null, 0);
+  private static final NodeGroup THREE_NODES = new NodeGroup(3, 0, 1, null, null, 0);
   private static final ClusterConfig CLUSTER =
       new ClusterConfig(
           "test",

@@ -58,6 +58,14 @@ class ScenarioTest {
   }
 
   @Test
+  void substitutesAVariableInTheValueOfAnother() throws IOException {
+    Setup setup = loadScenario("variables: {rate: $peakRate, peakRate: 800}").getSetup();
+
+    assertThat(((Task.Serve) setup.fleet().get("web").createTask()).traffic())
+        .containsExactly(new Task.Traffic("rows", Operation.TABLE_WRITE, 200));
+  }
+
+  @Test
   void resolvesInstanceAndGroupNames() throws IOException {
     Setup setup = loadScenario("").getSetup();
 

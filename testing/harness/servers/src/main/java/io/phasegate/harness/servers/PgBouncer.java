@@ -19,8 +19,14 @@ public final class PgBouncer implements AutoCloseable {
   private final int port = FreePorts.allocatePort();
   private final Process process;
 
-  /** Starts the pooler. {@code directory} is like that of {@link PostgresServer#start}. */
   public PgBouncer(Path directory, PostgresServer server) throws IOException, InterruptedException {
+    this(directory, server, ProcessBuilder::start, List.of());
+  }
+
+  /** Starts the pooler. The parameters are like those of {@link PostgresServer#start}. */
+  public PgBouncer(
+      Path directory, PostgresServer server, ProcessStarter starter, List<String> settings)
+      throws IOException, InterruptedException {
     Path executable = findExecutable().orElseThrow(() -> new IOException(INSTALL_HINT));
     Path dataDirectory = PostgresInstallation.createDataDirectory(directory);
     // With server_round_robin, consecutive transactions of a client use different connections.
@@ -37,12 +43,13 @@ public final class PgBouncer implements AutoCloseable {
         pool_mode = transaction
         server_round_robin = 1
         ignore_startup_parameters = extra_float_digits
+        %s
         """
-            .formatted(server.getPort(), port));
+            .formatted(server.getPort(), port, String.join("\n", settings)));
     process =
-        PostgresInstallation.createUnprivilegedCommand(
-                dataDirectory, List.of(executable.toString(), "pgbouncer.ini"))
-            .start();
+        starter.startProcess(
+            PostgresInstallation.createUnprivilegedCommand(
+                dataDirectory, List.of(executable.toString(), "pgbouncer.ini")));
     Path logFile = PostgresInstallation.getLogFile(dataDirectory);
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (!Files.readString(logFile).contains("process up")) {

@@ -43,7 +43,7 @@ public final class PostgresServer implements StoreServer {
         installation.createCommand(
             "postgres",
             dataDirectory,
-            Stream.concat(settings.stream(), fixedSettings)
+            Stream.concat(fixedSettings, settings.stream())
                 .map(setting -> "--" + setting)
                 .toList());
     process = starter.startProcess(command);
@@ -124,6 +124,10 @@ public final class PostgresServer implements StoreServer {
     return port;
   }
 
+  public Path getLogFile() {
+    return PostgresInstallation.getLogFile(dataDirectory);
+  }
+
   @Override
   public String getUri() {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=" + USER;
@@ -131,10 +135,23 @@ public final class PostgresServer implements StoreServer {
 
   @Override
   public void kill() {
-    List<ProcessHandle> backends = process.isAlive() ? process.descendants().toList() : List.of();
+    List<ProcessHandle> backends = process.isAlive() ? suspendAndListBackends() : List.of();
     process.destroyForcibly();
     backends.forEach(ProcessHandle::destroyForcibly);
     process.onExit().join();
+  }
+
+  /**
+   * A running server can fork a backend after the listing. That one could wait forever for a killed
+   * backend's lock, and its shared memory would prevent each restart.
+   */
+  private List<ProcessHandle> suspendAndListBackends() {
+    try {
+      new ProcessBuilder("sh", "-c", "kill -STOP " + process.pid()).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return process.descendants().toList();
   }
 
   @Override

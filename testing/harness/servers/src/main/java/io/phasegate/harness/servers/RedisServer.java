@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A Redis or Valkey process. The variable PHASEGATE_REDIS_SERVER selects another executable. */
@@ -37,6 +38,23 @@ public final class RedisServer implements StoreServer {
   /** Like the other constructor, with a process that {@code starter} starts. */
   public RedisServer(Path directory, ProcessStarter starter, List<String> extraArguments)
       throws IOException, InterruptedException {
+    this(directory, starter, List.of(), extraArguments);
+  }
+
+  /** Starts a sentinel, whose file begins with {@code configuration}. */
+  static RedisServer startSentinel(Path directory, ProcessStarter starter, String configuration)
+      throws IOException, InterruptedException {
+    Path file = Files.createDirectories(directory).resolve("sentinel.conf").toAbsolutePath();
+    Files.writeString(file, configuration);
+    return new RedisServer(directory, starter, List.of(file.toString(), "--sentinel"), List.of());
+  }
+
+  private RedisServer(
+      Path directory,
+      ProcessStarter starter,
+      List<String> firstArguments,
+      List<String> extraArguments)
+      throws IOException, InterruptedException {
     this.starter = starter;
     List<String> command =
         new ArrayList<>(
@@ -48,6 +66,7 @@ public final class RedisServer implements StoreServer {
                 Integer.toString(port),
                 "--save",
                 ""));
+    command.addAll(1, firstArguments);
     command.addAll(extraArguments);
     builder =
         new ProcessBuilder(command)
@@ -76,13 +95,43 @@ public final class RedisServer implements StoreServer {
     return process.toHandle();
   }
 
+  public int getPort() {
+    return port;
+  }
+
+  /** Sends a signal such as STOP or CONT. */
+  public void sendSignal(String signal) throws IOException, InterruptedException {
+    if (new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start().waitFor()
+        != 0) {
+      throw new IOException("could not send signal=" + signal + " to pid=" + process.pid());
+    }
+  }
+
   /** Sends an inline command and returns the first line of the reply. */
   public String sendCommand(String command) throws IOException {
+    return exchangeLines(command, line -> true);
+  }
+
+  /** Returns a field of INFO, or an empty string if the server has none of that name. */
+  public String readInfoField(String name) throws IOException {
+    String prefix = name + ":";
+    String line =
+        exchangeLines("INFO\r\nPING", text -> text.startsWith(prefix) || text.matches("[-+].*"));
+    return line.startsWith(prefix) ? line.substring(prefix.length()) : "";
+  }
+
+  /** Returns the first line of the reply that {@code selector} accepts. */
+  String exchangeLines(String request, Predicate<String> selector) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       socket.setSoTimeout((int) START_TIMEOUT.toMillis());
-      socket.getOutputStream().write((command + "\r\n").getBytes(UTF_8));
-      return String.valueOf(
-          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine());
+      socket.getOutputStream().write((request + "\r\n").getBytes(UTF_8));
+      BufferedReader reader =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      String line;
+      do {
+        line = reader.readLine();
+      } while (line != null && !selector.test(line));
+      return String.valueOf(line);
     }
   }
 

@@ -43,6 +43,8 @@ final class Application implements Closeable {
   final List<RecordedDataset<?>> datasets = new ArrayList<>();
   final Stores stores;
   final SessionOpener sessionOpener;
+  final SqlTransactions sqlTransactions = new SqlTransactions();
+  private final SeparateStores separateStores;
   private final SystemEnvironment environment = new SystemEnvironment();
   private final ApplicationTransport transport;
   private final RelayTransport relayTransport;
@@ -75,6 +77,7 @@ final class Application implements Closeable {
         new RelayTransport(cluster, environment, transport, spec.data().slice().index());
     trackingTransport = new TrackingTransport(cluster, relayTransport);
     stores = StoreConnector.openStores(cluster, environment, trackingTransport);
+    separateStores = new SeparateStores(cluster, environment, trackingTransport, stores);
     sessionOpener = new SessionOpener(this::createBuilder, recorder);
   }
 
@@ -132,6 +135,8 @@ final class Application implements Closeable {
   @Override
   public void close() throws IOException {
     stores.close();
+    separateStores.close();
+    sqlTransactions.close();
     relayTransport.close();
     transport.close();
     environment.close();
@@ -145,12 +150,14 @@ final class Application implements Closeable {
             .service(spec.service())
             .buildName(buildName)
             .instance(spec.name())
-            .environment(environment)
-            .stores(
-                backfillThreadCount == 0 ? stores : ConversionRecorder.wrapStores(stores, datasets),
-                trackingTransport);
+            .environment(environment);
     if (backfillThreadCount > 0) {
+      builder.stores(ConversionRecorder.wrapStores(stores, datasets), trackingTransport);
       builder.backfill(true).backfillThreadCount(backfillThreadCount);
+    } else if (spec.task() instanceof Task.Serve serve && serve.separateSessions()) {
+      separateStores.addToBuilder(builder, serve.poolSize());
+    } else {
+      builder.stores(stores, trackingTransport);
     }
     formats.values().forEach(builder::format);
     for (RecordedDataset<?> dataset : datasets) {

@@ -8,6 +8,7 @@ import io.phasegate.core.store.TableStore;
 import io.phasegate.harness.history.HistoryEntry;
 import io.phasegate.harness.history.Operation;
 import io.phasegate.harness.history.WriteIds;
+import io.phasegate.internal.store.driver.StoredGroups;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.StoreKind;
@@ -76,7 +77,7 @@ record ConversionRecorder(FencedStore store, List<RecordedDataset<?>> datasets)
             ? response.getConvertedCount()
             : Math.min(
                 response.getConvertedCount(),
-                request.getRecordsList().stream()
+                StoredGroups.listRecords(request).stream()
                     .filter(
                         record -> record.getExpectedVersion() != record.getEnvelope().getVersion())
                     .count());

@@ -11,6 +11,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.harness.history.HistoryEntry;
 import io.phasegate.harness.history.Operation;
 import io.phasegate.harness.history.WriteIds;
+import io.phasegate.harness.spec.Task;
 import io.phasegate.harness.workload.Dataset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +50,7 @@ final class OperationSender<T> implements LoadGenerator.Sender {
         operation == Operation.ENQUEUE
             ? null
             : new KeySampler(dataset.sliceSize, application.spec.data().zipfExponent(), seed);
-    calls = sessions.stream().map(session -> createCall(session.client())).toList();
+    calls = sessions.stream().map(session -> createCall(application, session.client())).toList();
   }
 
   /** Returns the operations that can be sent for {@code dataset}, with its main write first. */
@@ -84,13 +85,20 @@ final class OperationSender<T> implements LoadGenerator.Sender {
     return calls.get(nextCallIndex).sendRequest(entry);
   }
 
-  private Call createCall(Phasegate client) {
+  private Call createCall(Application application, Phasegate client) {
     Format<T> format = dataset.definition.format();
     if (operation == Operation.CACHED_READ) {
       return createCachedRead(client);
     }
     if (operation == Operation.ENQUEUE) {
       Queue<T> queue = client.getQueue(format, dataset.definition.name());
+      if (application.spec.task() instanceof Task.Serve serve && serve.poolSize() > 0) {
+        return createWrite(
+            entry -> {
+              T value = createValue(entry);
+              return application.sqlTransactions.commitWrite(client, () -> queue.enqueue(value));
+            });
+      }
       return createWrite(entry -> queue.enqueueAsync(createValue(entry)));
     }
     if (dataset.definition instanceof Dataset.Rows) {

@@ -2,22 +2,25 @@ package io.phasegate.harness.application;
 
 import io.phasegate.client.queue.QueueConsumer;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** Limits a consumer to the rate of a load stream: each arrival releases one received message. */
+/** Limits consumers to the rate of a load stream: each arrival releases one received message. */
 final class PacedConsumer implements LoadGenerator.Sender {
   private static final double PREFETCH_SECONDS = 0.25;
   private static final int MIN_CONCURRENCY = 4;
 
   private final Deque<CompletableFuture<Long>> waitingDeliveries = new ConcurrentLinkedDeque<>();
-  private final QueueConsumer consumer;
+  private final List<QueueConsumer> consumers;
   private volatile boolean closed;
 
-  PacedConsumer(RecordedConsumer<?> source, double ratePerSecond) {
-    consumer =
-        source.startConsumer(
-            MIN_CONCURRENCY + (int) (ratePerSecond * PREFETCH_SECONDS), this::awaitArrival);
+  PacedConsumer(List<RecordedConsumer<?>> sources, double ratePerSecond) {
+    int concurrency = MIN_CONCURRENCY + (int) (ratePerSecond * PREFETCH_SECONDS / sources.size());
+    consumers =
+        sources.stream()
+            .map(source -> source.startConsumer(concurrency, this::awaitArrival))
+            .toList();
   }
 
   @Override
@@ -28,12 +31,13 @@ final class PacedConsumer implements LoadGenerator.Sender {
   }
 
   void close() {
-    CompletableFuture<Void> closing = consumer.closeAsync();
+    List<CompletableFuture<Void>> closings =
+        consumers.stream().map(QueueConsumer::closeAsync).toList();
     closed = true;
     while (!waitingDeliveries.isEmpty()) {
       releaseDelivery(LoadGenerator.UNMEASURED);
     }
-    closing.join();
+    closings.forEach(CompletableFuture::join);
   }
 
   private CompletableFuture<Long> awaitArrival() {

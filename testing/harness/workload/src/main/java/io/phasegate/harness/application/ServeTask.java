@@ -90,7 +90,11 @@ final class ServeTask {
     }
     PacedConsumer consumer =
         new PacedConsumer(
-            new RecordedConsumer<>(dataset, permanentSessions.get(0)), traffic.ratePerSecond());
+            permanentSessions.stream()
+                .limit(task.separateSessions() ? task.sendingSessionCount() : 1)
+                .<RecordedConsumer<?>>map(session -> new RecordedConsumer<>(dataset, session))
+                .toList(),
+            traffic.ratePerSecond());
     consumers.add(consumer);
     return consumer;
   }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -46,9 +47,11 @@ final class ShardScanner {
   private final Application application;
   private final Session session;
   private final KeySlice slice;
-  private long invalidCount;
+  private final int threadCount;
+  private final AtomicLong invalidCount = new AtomicLong();
 
-  ShardScanner(Application application, Session session) {
+  ShardScanner(Application application, Session session, int threadCount) {
+    this.threadCount = threadCount;
     this.application = application;
     this.session = session;
     slice = application.spec.data().slice();
@@ -58,9 +61,13 @@ final class ShardScanner {
     try (Stores stores = application.openDirectStores()) {
       for (RecordedDataset<?> dataset : application.datasets) {
         if (dataset.definition instanceof Dataset.Rows) {
-          for (int shard : selectShards(stores.getTable(), 0)) {
-            scanRows(stores.getTable(), shard, dataset);
-          }
+          List<Integer> shards = selectShards(stores.getTable(), 0);
+          ParallelRanges.processRanges(
+              0,
+              shards.size(),
+              1,
+              threadCount,
+              (index, endIndex) -> scanRows(stores.getTable(), shards.get(index), dataset));
         } else if (dataset.definition instanceof Dataset.Messages) {
           scanMessages(stores, dataset);
         }
@@ -184,7 +191,7 @@ final class ShardScanner {
         return Optional.of(writeIds);
       }
     }
-    if (++invalidCount <= MAX_RECORDED_INVALID_COUNT) {
+    if (invalidCount.incrementAndGet() <= MAX_RECORDED_INVALID_COUNT) {
       Operation read =
           dataset.definition instanceof Dataset.Rows ? Operation.TABLE_READ : Operation.CONSUME;
       dataset.completeRead(dataset.beginEntry(read, key, WriteIds.ABSENT), result);

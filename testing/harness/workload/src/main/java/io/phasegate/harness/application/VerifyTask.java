@@ -53,7 +53,7 @@ final class VerifyTask {
     readDatasets();
     if (checksums) {
       new ExpectedRanges(application, session).recordRanges();
-      new ShardScanner(application, session).scanAssignedShards();
+      new ShardScanner(application, session, threadCount).scanAssignedShards();
     }
   }
 

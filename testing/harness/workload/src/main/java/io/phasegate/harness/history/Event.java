@@ -18,6 +18,8 @@ public sealed interface Event {
   enum Stage {
     SETUP,
     BASELINE,
+    /** The old build replaces itself. This is the baseline of the phases before the switch. */
+    REDEPLOYMENT,
     CHANGE,
     /** The load exceeds what the cluster sustains, so an OVERLOADED error is no violation. */
     OVERLOAD,
@@ -72,6 +74,13 @@ public sealed interface Event {
   /** Logged when a slowdown begins. {@code fault} names the node and the resource. */
   record NodeSlowed(long timeMicros, String fault, long durationMicros) implements Event {}
 
+  /** Logged when each group of a killed node has all its replicas again, on other nodes. */
+  record NodeRepaired(long timeMicros, String nodeId, long repairDelayMicros, long copiedBytes)
+      implements Event {}
+
+  /** Logged after the step. The processes of the previous build can no longer write. */
+  record UpgradeFinalized(long timeMicros, List<String> outdatedProcesses) implements Event {}
+
   /** The cache is too small for the data, but must keep an entry for {@code retentionMicros}. */
   record EvictionExpected(long timeMicros, long retentionMicros) implements Event {}
 
@@ -105,8 +114,13 @@ public sealed interface Event {
   /** Logged when a paired window's baseline begins or ends. No backfill runs in between. */
   record BackfillToggled(long timeMicros, boolean stopped) implements Event {}
 
-  /** The cumulative CPU time of all processes of the host, including those that have exited. */
-  record CpuSampled(long timeMicros, double cpuSeconds) implements Event {}
+  /**
+   * The cumulative CPU time of the host's processes, including those that have exited.
+   *
+   * @param stealSeconds the cumulative time that the hypervisor has withheld from the whole machine
+   */
+  record CpuSampled(long timeMicros, Map<String, Double> cpuSecondsByGroup, double stealSeconds)
+      implements Event {}
 
   /**
    * Logged by an application process when it starts.

@@ -1,6 +1,7 @@
 package io.phasegate.harness.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -25,8 +26,12 @@ public final class HarnessJson {
     MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), value);
   }
 
+  /** Ignores unknown properties, because the runner can be of a later build. */
   public static <T> T readFile(Path file, Class<T> type) throws IOException {
-    return MAPPER.readValue(file.toFile(), type);
+    return MAPPER
+        .readerFor(type)
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .readValue(file.toFile());
   }
 
   public static void writeCompressedFile(Path file, Object value) throws IOException {

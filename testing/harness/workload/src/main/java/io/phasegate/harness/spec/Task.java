@@ -39,6 +39,10 @@ public sealed interface Task {
    * Holds sessions and sends open-loop traffic.
    *
    * @param sendingSessionCount how many of the sessions send the traffic
+   * @param separateSessions whether each session has its own stores, as a process has, and each
+   *     sending session its own consumers
+   * @param poolSize if positive, each session has a DataSource with up to this many connections,
+   *     and enqueues in its transactions
    * @param churnPerSecond how often one of the other sessions is closed and a new one opened
    * @param backfillThreadCount conversion threads of this process; 0 opts out
    * @param warmupMillis how long the traffic ramps up before the process is ready. These operations
@@ -49,6 +53,8 @@ public sealed interface Task {
   record Serve(
       int sessionCount,
       int sendingSessionCount,
+      boolean separateSessions,
+      int poolSize,
       double churnPerSecond,
       int backfillThreadCount,
       List<Traffic> traffic,

@@ -16,6 +16,7 @@ import java.util.function.ToIntFunction;
  * @param relayCount 0, or at least one for each of the three relay groups
  * @param termListener receives the node ID and the term of each new leader of the coordinator
  * @param storeOptions the options of the table and the queue
+ * @param addedNodeCounts the number of running nodes of each store that are not yet members
  */
 public record ClusterOptions(
     int coordinatorNodeCount,
@@ -24,7 +25,9 @@ public record ClusterOptions(
     Duration sessionTimeout,
     RaftOptions raftOptions,
     BiConsumer<String, LeaderTerm> termListener,
-    Map<String, Integer> storeOptions) {
+    Map<String, Integer> storeOptions,
+    ToIntFunction<StoreKind> addedNodeCounts,
+    Duration repairDelay) {
   public ClusterOptions(
       int coordinatorNodeCount,
       ToIntFunction<StoreKind> nodeCounts,
@@ -39,7 +42,9 @@ public record ClusterOptions(
         sessionTimeout,
         raftOptions,
         termListener,
-        Map.of());
+        Map.of(),
+        kind -> 0,
+        CoordinatorConfig.DEFAULT_REPAIR_DELAY);
   }
 
   /** Returns these options with the given threshold for staging in the table and the queue. */
@@ -51,7 +56,22 @@ public record ClusterOptions(
         sessionTimeout,
         raftOptions,
         termListener,
-        Map.of("minStagedRecordCount", recordCount));
+        Map.of("minStagedRecordCount", recordCount),
+        addedNodeCounts,
+        repairDelay);
+  }
+
+  public ClusterOptions withAddedNodes(ToIntFunction<StoreKind> counts, Duration newRepairDelay) {
+    return new ClusterOptions(
+        coordinatorNodeCount,
+        nodeCounts,
+        relayCount,
+        sessionTimeout,
+        raftOptions,
+        termListener,
+        storeOptions,
+        counts,
+        newRepairDelay);
   }
 
   public static final ClusterOptions DEFAULT =

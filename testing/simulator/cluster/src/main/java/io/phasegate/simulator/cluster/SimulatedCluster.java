@@ -10,13 +10,16 @@ import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.Stores;
+import io.phasegate.internal.config.PlacementEntries;
 import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.node.CoordinatorService;
+import io.phasegate.internal.protocol.AddNodes;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.ChangeStatus;
 import io.phasegate.internal.protocol.ContractChange;
+import io.phasegate.internal.protocol.DrainNodes;
 import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
@@ -27,7 +30,7 @@ import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.runtime.Disk;
-import io.phasegate.internal.store.cache.CacheNode;
+import io.phasegate.internal.store.cache.SpareCacheNode;
 import io.phasegate.internal.store.queue.QueueNode;
 import io.phasegate.internal.store.replicated.storage.MemoryStorage;
 import io.phasegate.internal.store.table.TableNode;
@@ -91,10 +94,11 @@ public final class SimulatedCluster {
         .forEach(
             (kind, store) ->
                 startNodes(
-                    store.nodes(),
+                    store.listAllNodes(),
                     (context, disk) -> startStore(kind, context, disk, options.raftOptions())));
     startNodes(config.relay().nodes(), (context, disk) -> RelayNode.start(context));
     SimulatedProcess operator = simulation.startProcess("operator");
+    operator.setClusterVersions(SimulatedBuilds.NEXT);
     Transport transport = operator.createTransport();
     this.admin = new AdminClient(operator, new ChannelPool(transport), config, "operator", TIMEOUT);
     this.stores = StoreConnector.openStores(config, operator, transport);
@@ -179,6 +183,26 @@ public final class SimulatedCluster {
         AdminCommand.newBuilder().setRollback(RollbackChange.newBuilder().setFormat(format)));
   }
 
+  /** Returns the command that makes {@code nodeIds}, of the table or the queue, members. */
+  public AdminCommand.Builder createAddCommand(List<String> nodeIds) {
+    AddNodes.Builder command = AddNodes.newBuilder();
+    for (String nodeId : nodeIds) {
+      config
+          .stores()
+          .forEach(
+              (kind, store) ->
+                  store
+                      .findNode(nodeId)
+                      .ifPresent(
+                          node -> command.addNodes(PlacementEntries.describeNode(kind, node))));
+    }
+    return AdminCommand.newBuilder().setAddNodes(command);
+  }
+
+  public static AdminCommand.Builder createDrainCommand(List<String> nodeIds) {
+    return AdminCommand.newBuilder().setDrainNodes(DrainNodes.newBuilder().addAllNodeIds(nodeIds));
+  }
+
   public FleetStatus getStatus() {
     return simulation.awaitResult(admin.getStatus(""));
   }
@@ -217,15 +241,19 @@ public final class SimulatedCluster {
     return switch (kind) {
       case TABLE -> TableNode.start(context, disk, MemoryStorage::new, raftOptions);
       case QUEUE -> QueueNode.start(context, disk, MemoryStorage::new, raftOptions);
-      case CACHE -> CacheNode.start(context);
+      case CACHE -> SpareCacheNode.startNode(context);
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a store");
     };
   }
 
-  private static ClusterConfig createConfig(ClusterOptions options, StoreKind... storeKinds) {
+  static ClusterConfig createConfig(ClusterOptions options, StoreKind... storeKinds) {
     Map<StoreKind, StoreConfig> stores = new TreeMap<>();
     for (StoreKind kind : storeKinds) {
       int nodeCount = options.nodeCounts().applyAsInt(kind);
+      List<NodeConfig> allNodes =
+          createNodes(
+              kind.name().toLowerCase(Locale.ROOT),
+              nodeCount + options.addedNodeCounts().applyAsInt(kind));
       ObjectNode storeOptions = JsonNodeFactory.instance.objectNode();
       if (kind == StoreKind.CACHE) {
         // The default depends on the heap size, and the trace of a seed must not.
@@ -239,12 +267,15 @@ public final class SimulatedCluster {
               StoreConfig.BUILT_IN,
               SHARD_COUNT,
               nodeCount,
-              createNodes(kind.name().toLowerCase(Locale.ROOT), nodeCount),
-              storeOptions));
+              allNodes.subList(0, nodeCount),
+              storeOptions,
+              allNodes.subList(nodeCount, allNodes.size())));
     }
     CoordinatorConfig coordinator =
         new CoordinatorConfig(
-            createNodes("coordinator", options.coordinatorNodeCount()), options.sessionTimeout());
+                createNodes("coordinator", options.coordinatorNodeCount()),
+                options.sessionTimeout())
+            .withRepairDelay(options.repairDelay());
     RelayConfig relay =
         new RelayConfig(
             createNodes("relay", options.relayCount()),

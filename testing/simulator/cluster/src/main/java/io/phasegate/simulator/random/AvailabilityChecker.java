@@ -26,7 +26,11 @@ final class AvailabilityChecker implements Checker {
   public void onCommit(FleetState state, boolean isForward) {
     fleet
         .streamParticipants()
-        .filter(participant -> participant.build != null && !participant.build.isCapable(state))
+        .filter(
+            participant ->
+                participant.build != null
+                    && (!participant.build.isCapable(state)
+                        || !ClusterVersionChecker.isSupported(participant.process, state)))
         .forEach(everIncapable::add);
   }
 

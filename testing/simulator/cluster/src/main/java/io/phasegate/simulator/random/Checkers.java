@@ -29,6 +29,7 @@ final class Checkers {
     this.fleet = fleet;
     partitions = new Partitions(run.simulation);
     health = new HealthModel(run, cluster, fleet, partitions);
+    fleet.addChecker(new PlacementChecker(run, cluster, fleet));
     FleetStepParticipants step = fleet.addChecker(new FleetStepParticipants(fleet));
     fleet.addChecker(new DecodabilityChecker(run, fleet));
     durability = fleet.addChecker(new DurabilityChecker(run, fleet));
@@ -37,14 +38,7 @@ final class Checkers {
     exactlyOnce = new ExactlyOnceChecker(run);
     staleWrites = fleet.addChecker(new StaleWriteChecker(run, fleet));
     cache = new CacheChecker(run, health);
-    fleet.addChecker(
-        new PartitionChecker(
-            run,
-            fleet,
-            step,
-            partitions,
-            NodeGroups.listRelays(cluster),
-            cluster.getConfig().coordinator().sessionTimeout()));
+    fleet.addChecker(new PartitionChecker(run, fleet, step, partitions, cluster));
     confirmation = fleet.addChecker(new ConfirmationChecker(run, fleet, step));
     availability = fleet.addChecker(new AvailabilityChecker(run, fleet, health));
   }

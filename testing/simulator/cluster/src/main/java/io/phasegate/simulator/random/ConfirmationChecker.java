@@ -1,7 +1,9 @@
 package io.phasegate.simulator.random;
 
 import com.google.protobuf.MessageLite;
+import io.phasegate.internal.membership.StateDeltas;
 import io.phasegate.internal.protocol.Directive;
+import io.phasegate.internal.protocol.FleetStateDelta;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.protocol.FleetState;
@@ -80,8 +82,14 @@ final class ConfirmationChecker implements Checker {
   }
 
   private void recordRound(MessageLite message) {
-    if (message instanceof Directive directive && directive.hasRound()) {
-      proposedStates.put(directive.getRound().getId(), directive.getRound().getProposedState());
+    if (message instanceof Directive directive
+        && directive.hasRound()
+        && !proposedStates.containsKey(directive.getRound().getId())) {
+      FleetState committed = fleet.getCommittedState();
+      FleetStateDelta delta = directive.getRound().getProposedDelta();
+      if (delta.getEpoch() == committed.getEpoch() + 1) {
+        proposedStates.put(directive.getRound().getId(), StateDeltas.applyDelta(committed, delta));
+      }
     }
   }
 }

@@ -1,8 +1,8 @@
 package io.phasegate.simulator.random;
 
 import com.google.protobuf.MessageLite;
-import io.phasegate.internal.spi.ScannedPages;
 import io.phasegate.internal.store.driver.Messages;
+import io.phasegate.internal.store.driver.StoredGroups;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.Envelope;
@@ -50,9 +50,7 @@ record DecodabilityChecker(RunContext run, FleetObserver fleet) implements Check
     } else if (response instanceof ReceiveResponse receive) {
       return receive.getMessagesList().stream().map(ReceivedMessage::getEnvelope).toList();
     } else if (response instanceof ScanResponse scan) {
-      return ScannedPages.parsePages(scan).getRecordsList().stream()
-          .map(ScannedRecord::getEnvelope)
-          .toList();
+      return StoredGroups.listRecords(scan).stream().map(ScannedRecord::getEnvelope).toList();
     }
     return List.of();
   }

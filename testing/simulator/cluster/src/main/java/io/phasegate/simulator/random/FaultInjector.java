@@ -149,6 +149,11 @@ final class FaultInjector {
     }
   }
 
+  /** Kills {@code node}, and starts it again after a random time. */
+  void crashNode(SimulatedNode node) {
+    nodes.crashNode(node);
+  }
+
   void endAllFaults() {
     partitionsAtCommit = false;
     active.endAllFaults();

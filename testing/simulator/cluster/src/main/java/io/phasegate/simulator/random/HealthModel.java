@@ -1,5 +1,9 @@
 package io.phasegate.simulator.random;
 
+import io.phasegate.internal.config.Placement;
+import io.phasegate.internal.protocol.ReplicaMove;
+import io.phasegate.internal.protocol.ShardPlacement;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import io.phasegate.simulator.cluster.SimulatedNode;
@@ -15,15 +19,17 @@ import java.util.stream.Stream;
 
 /**
  * Decides from the injected faults whether an application is healthy: its host has no fault, no
- * message is being lost, and in every store it reaches a majority of unimpaired nodes that also
+ * message is being lost, and in every shard it reaches a majority of unimpaired voters that also
  * reach each other. A node is impaired from a fault until it is ready again. With relays, an
  * application reaches a node if some unimpaired relay reaches both.
  */
 final class HealthModel {
+  private record Group(List<SimulatedNode> holders, List<SimulatedNode> voters) {}
+
   private final RunContext run;
   private final FleetObserver fleet;
   private final Partitions partitions;
-  private final List<List<SimulatedNode>> stores;
+  private final SimulatedCluster cluster;
   private final List<SimulatedNode> relays;
   private final List<String> faultyHosts = new ArrayList<>();
   private final Set<SimulatedProcess> unimpairedNodes = new HashSet<>();
@@ -48,12 +54,37 @@ final class HealthModel {
     this.cacheNodes =
         cluster.getNodes().stream().filter(node -> NodeGroups.isCacheHost(node.getId())).toList();
     cacheNodes.forEach(node -> completeCacheReplicas.add(node.getProcess()));
-    this.stores =
-        cluster.getNodes().stream()
-            .filter(node -> !NodeGroups.isCoordinatorHost(node.getId()) && !relays.contains(node))
-            .map(node -> NodeGroups.listGroup(cluster, node))
-            .distinct()
-            .toList();
+    this.cluster = cluster;
+  }
+
+  private List<Group> listGroups() {
+    List<Group> groups = new ArrayList<>(List.of(new Group(cacheNodes, cacheNodes)));
+    Placement placement =
+        Placement.of(cluster.getConfig(), fleet.getState().getPlacement().getEntries());
+    for (StoreKind kind : List.of(StoreKind.TABLE, StoreKind.QUEUE)) {
+      for (int index = 0; index < cluster.getConfig().getStore(kind).shardCount(); index++) {
+        ShardPlacement shard = placement.getShard(kind, index);
+        List<SimulatedNode> holders =
+            shard.getSlotsList().stream().map(slot -> cluster.getNode(slot.getNodeId())).toList();
+        groups.add(
+            new Group(holders, holders.stream().filter(node -> isVoter(node, shard)).toList()));
+      }
+    }
+    return groups;
+  }
+
+  /** A node that has missed the end of a FENCING stage, or an assignment, counts other voters. */
+  private static boolean isVoter(SimulatedNode node, ShardPlacement shard) {
+    ShardPlacement own = node.getPlacement().getShard(shard.getStore(), shard.getShard());
+    return own.getSlotsList().equals(shard.getSlotsList())
+        && getFencedNodeId(own).equals(getFencedNodeId(shard))
+        && !node.getId().equals(getFencedNodeId(shard));
+  }
+
+  private static String getFencedNodeId(ShardPlacement shard) {
+    return shard.getMove().getStage() == ReplicaMove.Stage.FENCING
+        ? shard.getMove().getSourceNodeId()
+        : "";
   }
 
   void addFault(String host) {
@@ -97,13 +128,14 @@ final class HealthModel {
   /** Call this after each fault, and periodically so that recoveries are noticed. */
   void updateHealth() {
     updateCacheReplicas();
-    stores.forEach(store -> store.forEach(node -> updateNode(node, store)));
+    List<Group> groups = listGroups();
+    cluster.getNodes().forEach(node -> updateNode(node, groups));
     fleet
         .streamParticipants()
         .filter(participant -> participant.build != null && participant.isRunning())
         .forEach(
             application -> {
-              if (isHealthy(application.process)) {
+              if (isHealthy(application.process, groups)) {
                 healthySinceNanos.putIfAbsent(application, run.simulation.getNowNanos());
               } else {
                 healthySinceNanos.remove(application);
@@ -111,22 +143,30 @@ final class HealthModel {
             });
   }
 
-  private void updateNode(SimulatedNode node, List<SimulatedNode> store) {
+  private void updateNode(SimulatedNode node, List<Group> groups) {
     SimulatedProcess process = node.getProcess();
     if (process.isKilled()
         || faultyHosts.contains(process.getHost())
-        || streamReachable(node.getId(), store).count() <= store.size() / 2) {
+        || groups.stream()
+            .map(Group::holders)
+            .anyMatch(
+                holders ->
+                    holders.contains(node)
+                        && streamReachable(node.getId(), holders).count() <= holders.size() / 2)) {
       unimpairedNodes.remove(process);
     } else if (node.isReady()) {
       unimpairedNodes.add(process);
     }
   }
 
-  private boolean isHealthy(SimulatedProcess application) {
+  private boolean isHealthy(SimulatedProcess application, List<Group> groups) {
     return !losingMessages
         && !faultyHosts.contains(application.getHost())
-        && stores.stream()
-            .allMatch(store -> hasClique(application.getHost(), store, store.size() / 2 + 1));
+        && groups.stream()
+            .allMatch(
+                group ->
+                    hasClique(
+                        application.getHost(), group.voters(), group.holders().size() / 2 + 1));
   }
 
   /** Returns whether {@code size} unimpaired candidates reach {@code host} and each other. */

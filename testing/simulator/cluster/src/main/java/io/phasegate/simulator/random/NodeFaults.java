@@ -1,5 +1,6 @@
 package io.phasegate.simulator.random;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import io.phasegate.simulator.cluster.SimulatedNode;
@@ -62,12 +63,21 @@ final class NodeFaults {
         });
   }
 
-  /** Makes every write fail. Sometimes too little space for a staged copy remains afterwards. */
+  /**
+   * Makes every write fail. Sometimes the disk reports that, and has too little space for a staged
+   * copy afterwards.
+   */
   void fillDisk(SimulatedNode node) {
     SimulatedDisk disk = node.getDisk();
-    disk.setUsableBytes(run.drawBoolean(0.5) ? 0 : Long.MAX_VALUE);
+    long laterUsableBytes = run.drawBoolean(0.5) ? 2L << 30 : Long.MAX_VALUE;
+    disk.setUsableBytes(laterUsableBytes == Long.MAX_VALUE ? Long.MAX_VALUE : 0);
     disk.setFull(true);
-    active.addHostFault(node.getId(), () -> disk.setFull(false));
+    active.addHostFault(
+        node.getId(),
+        () -> {
+          disk.setFull(false);
+          disk.setUsableBytes(laterUsableBytes);
+        });
   }
 
   void restoreOldDisk(SimulatedNode node) {
@@ -84,7 +94,8 @@ final class NodeFaults {
   void replaceDisk(SimulatedNode node, SimulatedDisk disk) {
     damagedNodes.removeIf(SimulatedNode::isReady);
     List<SimulatedNode> peers = listPeers(node);
-    if (peers.stream().filter(damagedNodes::contains).count() < peers.size() / 2) {
+    if (peers.stream().filter(damagedNodes::contains).count()
+        < NodeGroups.getReplicaCount(cluster, node) / 2) {
       run.recordEvent("raft.disksDamaged", node.getId());
       damagedNodes.add(node);
       restartNode(node, disk);
@@ -145,6 +156,12 @@ final class NodeFaults {
     } catch (UncheckedIOException e) {
       // A node exits if it cannot write its disk at start-up, and its supervisor tries again.
       run.recordEvent("processes.failedStarts", e);
+      crashNode(node);
+    } catch (PhasegateException e) {
+      if (node.findTerminationReason().isEmpty()) {
+        throw e;
+      }
+      run.recordEvent("upgrade.refusedStarts", e);
       crashNode(node);
     }
   }

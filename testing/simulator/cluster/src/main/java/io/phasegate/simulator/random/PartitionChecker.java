@@ -1,12 +1,15 @@
 package io.phasegate.simulator.random;
 
+import io.phasegate.internal.config.PlacementEntries;
 import io.phasegate.internal.consensus.protocol.NodePing;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.RegisterRequest;
+import io.phasegate.internal.protocol.SyncPlacementRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.simulator.DeliveredCall;
 import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.cluster.SimulatedCluster;
 import io.phasegate.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,6 +28,7 @@ final class PartitionChecker implements Checker {
   private record Link(SimulatedProcess caller, SimulatedProcess node) {}
 
   private final RunContext run;
+  private final SimulatedCluster cluster;
   private final FleetObserver fleet;
   private final FleetStepParticipants step;
   private final Partitions partitions;
@@ -46,20 +50,24 @@ final class PartitionChecker implements Checker {
       FleetObserver fleet,
       FleetStepParticipants step,
       Partitions partitions,
-      List<SimulatedNode> relays,
-      Duration sessionTimeout) {
-    this.sessionTimeout = sessionTimeout;
+      SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.sessionTimeout = cluster.getConfig().coordinator().sessionTimeout();
     this.run = run;
     this.fleet = fleet;
     this.step = step;
     this.partitions = partitions;
-    this.relays = relays;
+    this.relays = NodeGroups.listRelays(cluster);
   }
 
   @Override
   public void onCall(DeliveredCall call) {
-    if (call.request() instanceof NodePing
+    if (call.request() instanceof SyncPlacementRequest sync && sync.hasMap()) {
+      call.response().thenRun(() -> firstUseNanos.keySet().removeIf(this::isObsolete));
+    } else if ((call.request() instanceof NodePing
+            && !isObsolete(new Link(call.sender(), call.receiver())))
         || (fleet.getParticipant(call.sender()).build != null
+            && isStoreMember(call.receiver().getHost())
             && !NodeGroups.isCoordinatorHost(call.receiver().getHost()))) {
       Link link = new Link(call.sender(), call.receiver());
       firstUseNanos.putIfAbsent(link, run.simulation.getNowNanos());
@@ -186,7 +194,27 @@ final class PartitionChecker implements Checker {
 
   private boolean isUsedLinkCut(Link link, long sinceNanos) {
     return firstUseNanos.getOrDefault(link, Long.MAX_VALUE) < sinceNanos
-        && isEveryPathCut(link, sinceNanos);
+        && isEveryPathCut(link, sinceNanos)
+        && !isObsolete(link);
+  }
+
+  /** Returns whether a move has ended the use of {@code link}. */
+  private boolean isObsolete(Link link) {
+    String callerHost = link.caller().getHost();
+    return NodeGroups.findDurableStore(callerHost).isPresent()
+        ? !NodeGroups.sharesShard(cluster, cluster.getNode(callerHost), link.node().getHost())
+        : !isStoreMember(link.node().getHost());
+  }
+
+  /** Returns false for a table or queue node before {@code node add} and after its drain. */
+  private boolean isStoreMember(String host) {
+    PlacementEntries entries = fleet.getState().getPlacement().getEntries();
+    return NodeGroups.findDurableStore(host)
+        .map(
+            kind ->
+                entries.listNodes(kind, cluster.getConfig().getStore(kind)).stream()
+                    .anyMatch(node -> node.id().equals(host)))
+        .orElse(true);
   }
 
   private boolean isEveryPathCut(Link link, long sinceNanos) {

@@ -3,17 +3,24 @@ package io.phasegate.simulator.random;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.internal.consensus.RaftOptions;
+import io.phasegate.internal.protocol.ReplicaMove;
+import io.phasegate.internal.protocol.SyncPlacementRequest;
+import io.phasegate.internal.protocol.UpgradeStatus;
 import io.phasegate.protocol.DescribeQueuesRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.simulator.DeliveredCall;
+import io.phasegate.simulator.Simulation;
 import io.phasegate.simulator.cluster.ClusterOptions;
+import io.phasegate.simulator.cluster.SimulatedBuilds;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class RandomRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(RandomRun.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration REPAIR_DELAY = Duration.ofSeconds(5);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
   private final RunContext run;
@@ -35,16 +43,36 @@ final class RandomRun {
   private final QueueTraffic queues;
   private final Deployment deployment;
   private final Operator operator;
+  private final NodeOperator nodeOperator;
   private final FaultInjector faults;
+  private final UpgradeOperator upgradeOperator;
+  private final boolean movesReplicas;
+  private final boolean upgrades;
   private boolean recovering;
 
-  private RandomRun(RunContext run) {
+  private enum Variant {
+    PLAIN,
+    MOVES,
+    UPGRADE,
+    UNFINALIZED
+  }
+
+  private RandomRun(RunContext run, Variant variant) {
+    movesReplicas = variant == Variant.MOVES;
+    upgrades = variant == Variant.UPGRADE;
+    if (upgrades || variant == Variant.UNFINALIZED) {
+      run.simulation.setClusterVersions(SimulatedBuilds.PREVIOUS);
+    }
     this.run = run;
     fleet = new FleetObserver(run);
+    ClusterOptions options =
+        drawOptions(run, fleet, /* hasDefaultNodes= */ variant == Variant.UNFINALIZED);
+    int addedNodeCount = movesReplicas ? run.random.nextInt(1, 4) : 0;
     cluster =
         new SimulatedCluster(
             run.simulation,
-            drawOptions(run, fleet),
+            options.withAddedNodes(
+                kind -> kind == StoreKind.CACHE ? 0 : addedNodeCount, REPAIR_DELAY),
             StoreKind.TABLE,
             StoreKind.QUEUE,
             StoreKind.CACHE);
@@ -53,10 +81,40 @@ final class RandomRun {
     queues = new QueueTraffic(run, checkers);
     deployment = new Deployment(run, cluster, checkers, queues::startConsumers);
     operator = new Operator(run, cluster, fleet);
+    nodeOperator = new NodeOperator(run, cluster);
     faults = new FaultInjector(run, cluster, checkers, deployment);
+    upgradeOperator = new UpgradeOperator(run, cluster, deployment, faults);
   }
 
   static RunResult runSeed(long seed) {
+    return runSeed(seed, Variant.PLAIN);
+  }
+
+  /** Also adds, drains and repairs the nodes of the table and the queue. */
+  static RunResult runSeedWithMoves(long seed) {
+    return runSeed(seed, Variant.MOVES);
+  }
+
+  /** Also upgrades and downgrades Phasegate itself, and finalizes the upgrade. */
+  static RunResult runSeedWithUpgrade(long seed) {
+    return runSeed(seed, Variant.UPGRADE);
+  }
+
+  /**
+   * Runs this build in the previous cluster version, with three nodes of each kind. {@code
+   * startListener} precedes the traffic.
+   */
+  static RunResult runUnfinalizedSeed(
+      long seed, BiConsumer<Simulation, SimulatedCluster> startListener) {
+    return runSeed(seed, Variant.UNFINALIZED, startListener);
+  }
+
+  private static RunResult runSeed(long seed, Variant variant) {
+    return runSeed(seed, variant, (simulation, cluster) -> {});
+  }
+
+  private static RunResult runSeed(
+      long seed, Variant variant, BiConsumer<Simulation, SimulatedCluster> startListener) {
     RunContext run = new RunContext(seed);
     CRC32C traceHash = new CRC32C();
     run.simulation
@@ -79,7 +137,13 @@ final class RandomRun {
                       throw new AssertionError(violation);
                     }));
     try {
-      new RandomRun(run).runStages();
+      RandomRun randomRun = new RandomRun(run, variant);
+      if (variant == Variant.UNFINALIZED) {
+        randomRun.upgradeOperator.upgradeNodesInTurn(/* probability= */ 1);
+        run.simulation.setClusterVersions(SimulatedBuilds.NEXT);
+      }
+      startListener.accept(run.simulation, randomRun.cluster);
+      randomRun.runStages();
     } catch (RuntimeException | AssertionError e) {
       LOGGER.info("seed={} failed", seed, e);
       run.reportViolation(Property.NO_EXCEPTION, e.toString());
@@ -90,8 +154,9 @@ final class RandomRun {
     return new RunResult(seed, run.findViolation(), traceHash.getValue(), run.getCoverage());
   }
 
-  private static ClusterOptions drawOptions(RunContext run, FleetObserver fleet) {
-    int tableNodeCount = run.drawBoolean(0.25) ? 5 : 3;
+  private static ClusterOptions drawOptions(
+      RunContext run, FleetObserver fleet, boolean hasDefaultNodes) {
+    int tableNodeCount = run.drawBoolean(0.25) && !hasDefaultNodes ? 5 : 3;
     RaftOptions raftOptions =
         run.drawBoolean(0.3)
             ? RaftOptions.DEFAULT
@@ -100,7 +165,7 @@ final class RandomRun {
                 run.random.nextInt(2, 6),
                 RaftOptions.DEFAULT.restartRule());
     return new ClusterOptions(
-            run.drawBoolean(0.15) ? 5 : 3,
+            run.drawBoolean(0.15) && !hasDefaultNodes ? 5 : 3,
             kind -> kind == StoreKind.TABLE ? tableNodeCount : 3,
             run.drawBoolean(0.3) ? run.random.nextInt(3, 7) : 0,
             Duration.ofSeconds(run.random.nextInt(1, 4)),
@@ -111,6 +176,11 @@ final class RandomRun {
   }
 
   private void runStages() {
+    if (upgrades) {
+      // So a finalization is within reach during the faults.
+      upgradeOperator.upgradeNodesInTurn(/* probability= */ 0.9);
+      fleet.addChecker(new ClusterVersionChecker(run, fleet, deployment));
+    }
     loadData();
     runFaults();
     recoverCluster();
@@ -134,12 +204,34 @@ final class RandomRun {
     repeatAction(800.0 * timeScale, () -> operator.issueCommand(deployment.getRelease()));
     repeatAction(run.random.nextDouble(1000, 8000) * timeScale, faults::injectFault);
     repeatAction(1000, this::inspectNodes);
+    if (movesReplicas) {
+      repeatAction(1500.0 * timeScale, nodeOperator::issueCommand);
+    }
+    if (upgrades) {
+      repeatAction(400.0 * timeScale, upgradeOperator::issueCommand);
+    }
     // A stage of a step takes about a millisecond, so that random times would rarely hit it.
     fleet.addChecker(
         new Checker() {
           @Override
+          public void onCall(DeliveredCall call) {
+            // The stages after COPYING are short too.
+            if (call.request() instanceof SyncPlacementRequest sync
+                && sync.getMap().getShardsList().stream()
+                    .anyMatch(shard -> shard.getMove().getStage() != ReplicaMove.Stage.COPYING)
+                && run.drawBoolean(0.05)) {
+              disturbStep();
+            }
+          }
+
+          @Override
           public void onProposal() {
             disturbStep();
+            if (fleet.getState().getUpgrade().createStatus().getStage()
+                    == UpgradeStatus.Stage.FINALIZING
+                && run.drawBoolean(0.5)) {
+              scheduleAction(run.drawDuration(0.05, 5), upgradeOperator::disturbFinalization);
+            }
           }
 
           @Override
@@ -232,10 +324,17 @@ final class RandomRun {
 
   private void recoverCluster() {
     recovering = true;
+    if (upgrades) {
+      upgradeOperator.upgradeAllNodes();
+    }
     faults.endAllFaults();
     queues.stopFailingHandlers();
     run.simulation.runFor(POLL_INTERVAL);
     waitUntilEmpty("unreadyNodes", this::listUnreadyNodes);
+    if (movesReplicas) {
+      cluster.getNodes().forEach(node -> node.getDisk().setUsableBytes(Long.MAX_VALUE));
+      waitUntilEmpty("unsettledStores", nodeOperator::listUnsettledStores);
+    }
     waitUntilEmpty(
         "admissions", () -> deployment.isStartingProcess() ? List.of("connect") : List.of());
     waitForOperations();
@@ -257,6 +356,14 @@ final class RandomRun {
           operator.promoteAllChanges();
           return listUnfinishedChanges();
         });
+    if (upgrades) {
+      waitUntilEmpty(
+          "unfinishedUpgrade",
+          () -> {
+            operator.promoteAllChanges();
+            return upgradeOperator.finishUpgrade();
+          });
+    }
   }
 
   /** Leaves one process, which has only the final codecs, to drain the queues and read each key. */

@@ -7,6 +7,7 @@ import io.phasegate.core.config.Address;
 import io.phasegate.internal.membership.SessionMethods;
 import io.phasegate.internal.protocol.ForwardRequest;
 import io.phasegate.internal.protocol.LeaderForwardRequest;
+import io.phasegate.internal.rpc.PlacementMethods;
 import io.phasegate.simulator.DeliveredCall;
 import io.phasegate.simulator.SimulatedProcess;
 import java.util.HashMap;
@@ -54,9 +55,10 @@ final class RelayedCalls {
     }
   }
 
-  /** A peer check names no sender, and a relay also sends its own. */
+  /** A peer check and a request for the placement name no sender, and a relay sends its own. */
   private static boolean isRelayed(DeliveredCall call) {
     return NodeGroups.isRelayHost(call.sender().getHost())
-        && call.method().id() != SessionMethods.CHECK_PEER.id();
+        && call.method().id() != SessionMethods.CHECK_PEER.id()
+        && call.method().id() != PlacementMethods.GET.id();
   }
 }

@@ -11,7 +11,8 @@ import java.util.stream.LongStream;
 
 /** Runs a range of seeds in parallel, and prints the failing seeds and the coverage counts. */
 public final class SeedSearch {
-  private static final String USAGE = "usage: SeedSearch FIRST_SEED SEED_COUNT [THREAD_COUNT]";
+  private static final String USAGE =
+      "usage: SeedSearch FIRST_SEED SEED_COUNT [THREAD_COUNT [moves|upgrade]]";
 
   private static final int PROGRESS_INTERVAL = 500;
 
@@ -21,7 +22,8 @@ public final class SeedSearch {
    * Exits with 1 if a seed fails, and with 2 for invalid arguments. One seed also prints its log.
    */
   public static void main(String[] arguments) {
-    if (!String.join(" ", arguments).matches("\\d{1,18} [1-9]\\d{0,6}( [1-9]\\d{0,3})?")) {
+    if (!String.join(" ", arguments)
+        .matches("\\d{1,18} [1-9]\\d{0,6}( [1-9]\\d{0,3}( moves| upgrade)?)?")) {
       System.err.println("invalid arguments=" + List.of(arguments) + "; " + USAGE);
       System.exit(2);
     }
@@ -36,8 +38,15 @@ public final class SeedSearch {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.io.microraft", "off");
 
     Map<String, Long> totals = new ConcurrentSkipListMap<>();
+    LongFunction<RunResult> runner =
+        switch (arguments.length > 3 ? arguments[3] : "") {
+          case "moves" -> RandomRun::runSeedWithMoves;
+          case "upgrade" -> RandomRun::runSeedWithUpgrade;
+          default -> RandomRun::runSeed;
+        };
     List<RunResult> results =
-        runSeeds(firstSeed, seedCount, threadCount, seed -> runAndReportSeed(seed, totals));
+        runSeeds(
+            firstSeed, seedCount, threadCount, seed -> reportResult(runner.apply(seed), totals));
     totals.forEach((name, count) -> System.out.println(name + "=" + count));
     List<Long> failingSeeds =
         results.stream()
@@ -66,8 +75,8 @@ public final class SeedSearch {
   }
 
   /** Moves the result's coverage to {@code totals}, so that a long range needs little memory. */
-  private static RunResult runAndReportSeed(long seed, Map<String, Long> totals) {
-    RunResult result = RandomRun.runSeed(seed);
+  private static RunResult reportResult(RunResult result, Map<String, Long> totals) {
+    long seed = result.seed();
     result.violation().ifPresent(violation -> System.out.println("seed=" + seed + " " + violation));
     result.coverage().forEach((name, count) -> totals.merge(name, count, Long::sum));
     long finishedSeedCount = totals.merge("simulation.seeds", 1L, Long::sum);

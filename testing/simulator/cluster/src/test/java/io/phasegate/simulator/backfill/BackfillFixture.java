@@ -99,6 +99,11 @@ final class BackfillFixture implements BackfillHost {
   }
 
   @Override
+  public long getCommittedEpoch() {
+    return fleetState.getEpoch();
+  }
+
+  @Override
   public long getClusterId() {
     return 1;
   }
@@ -149,7 +154,7 @@ final class BackfillFixture implements BackfillHost {
     service.updateTargets(fleetState, Map.of(FORMAT, policy));
   }
 
-  /** Reports one second of clients' writes, in the short stops and outside them. */
+  /** Reports one second of clients' writes, in a short stop and outside it. */
   void reportLatency(int runningMicros, int stoppedMicros) {
     service.recordLatencies(
         List.of(

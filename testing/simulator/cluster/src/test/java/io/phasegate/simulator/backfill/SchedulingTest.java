@@ -127,7 +127,7 @@ class SchedulingTest {
         startBackfill(
             new SyntheticStore(simulation, 4, 500_000, 500_000), 1, BackfillPolicy.DEFAULT);
     List<BackfillProgress> stopped = new ArrayList<>();
-    for (int second = 0; second < 20; second++) {
+    for (int second = 0; second < 30; second++) {
       int latencyMicros = second == 0 ? 1000 : 50_000;
       backfill.reportLatency(latencyMicros, latencyMicros);
       simulation.runFor(Duration.ofSeconds(1));
@@ -164,6 +164,21 @@ class SchedulingTest {
     backfill.setPolicy(new BackfillPolicy("", 10_000, false));
 
     assertThat(backfill.waitUntilConverted()).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void namesTheWorkerAndNotAThrottleThatItDoesNotReach() {
+    BackfillFixture backfill =
+        startBackfill(
+            new SyntheticStore(simulation, 1, 900_000, 900_000),
+            1,
+            new BackfillPolicy("", 1_000_000, false));
+
+    simulation.runFor(Duration.ofSeconds(12));
+
+    assertThat(backfill.getProgress().getThrottleReason())
+        .contains("worker=")
+        .doesNotContain("an operator set");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.EntryBatch;
@@ -40,9 +41,17 @@ abstract class AccountFixture {
   static final Format<AccountV2> NEW_BUILD =
       Format.define(FORMAT, 2, JsonCodec.of(AccountV2.class));
 
-  final Simulation simulation = new Simulation(1);
-  final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, StoreKind.TABLE, StoreKind.CACHE);
+  final Simulation simulation;
+  final SimulatedCluster cluster;
+
+  AccountFixture() {
+    this(new Simulation(1), ClusterOptions.DEFAULT);
+  }
+
+  AccountFixture(Simulation simulation, ClusterOptions options) {
+    this.simulation = simulation;
+    cluster = new SimulatedCluster(simulation, options, StoreKind.TABLE, StoreKind.CACHE);
+  }
 
   /** A process of one build, whose methods run the simulation until the operation has a result. */
   final class Application<T> {
@@ -93,6 +102,7 @@ abstract class AccountFixture {
         .setService("application")
         .setBuild(format.toString())
         .addCapabilities(format.getCapability())
+        .setClusterVersions(ClusterVersions.SUPPORTED)
         .build();
   }
 

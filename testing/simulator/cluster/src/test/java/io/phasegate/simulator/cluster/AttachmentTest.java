@@ -231,6 +231,16 @@ class AttachmentTest {
     assertThat(nodes).allSatisfy(node -> assertThat(listFiles(node)).isEmpty());
   }
 
+  @Test
+  void completesACopyWhoseRemainderFitsALowDisk() {
+    nodes.get(1).getDisk().setUsableBytes(7L << 30);
+
+    runUntilStage(Stage.MIGRATED);
+
+    assertThat(cluster.getChangeStatus(FORMAT).getBackfill().getStagedRecordCount())
+        .isEqualTo(ROW_COUNT);
+  }
+
   private void injectFault(Fault fault) {
     SimulatedNode node =
         nodes.stream()

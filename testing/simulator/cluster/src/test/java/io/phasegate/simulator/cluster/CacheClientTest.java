@@ -18,6 +18,7 @@ import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.internal.store.cache.CacheNode;
+import io.phasegate.internal.store.driver.StoredGroups;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.ErrorCode;
@@ -129,7 +130,7 @@ class CacheClientTest extends AccountFixture {
                         response ->
                             scannedCount.addAndGet(
                                 response instanceof ScanResponse scan
-                                    ? scan.getRecordsCount()
+                                    ? StoredGroups.listRecords(scan).size()
                                     : 0)));
 
     runUpgrade();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,17 +60,43 @@ class CacheDeleteContentionTest extends AccountFixture {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void returnsNoValueAfterAWriteThatFollowedIt(int seed) {
+    runContendingBuilds(seed, List.of(OLD_BUILD), DUAL_BUILD);
+  }
+
+  static IntStream listCommonVersionSeeds() {
+    return IntStream.range(0, Integer.getInteger("cacheSeedCount", 24));
+  }
+
+  /** The two older builds share a writer version, which is neither's newest version. */
+  @ParameterizedTest
+  @MethodSource("listCommonVersionSeeds")
+  void returnsNoValueAfterAWriteOfAnEquivalentBuild(int seed) {
+    Format<AccountV1> oldest = Format.define(FORMAT, 2, JsonCodec.of(AccountV1.class));
+    Format<AccountV1> equivalent =
+        oldest.addVersion(3, JsonCodec.of(AccountV1.class), old -> old, account -> account);
+    runContendingBuilds(
+        seed,
+        List.of(oldest, equivalent),
+        equivalent.addVersion(
+            4,
+            JsonCodec.of(AccountV2.class),
+            account -> new AccountV2(account.balance(), ""),
+            account -> new AccountV1(account.balance(), "")));
+  }
+
+  private void runContendingBuilds(
+      int seed, List<Format<AccountV1>> oldBuilds, Format<AccountV2> newBuild) {
     Random random = new Random(seed);
     boolean deletes = seed % 2 == 1;
     boolean restarts = seed % 4 >= 2;
     boolean losesLinks = !restarts && seed / 4 % 2 == 1;
     List<Cache<AccountV1>> oldCaches =
         IntStream.range(0, CLIENT_COUNT)
-            .mapToObj(index -> startCache("old-" + index, OLD_BUILD))
+            .mapToObj(index -> startCache("old-" + index, oldBuilds.get(index % oldBuilds.size())))
             .toList();
     List<Cache<AccountV2>> newCaches =
         IntStream.range(0, CLIENT_COUNT)
-            .mapToObj(index -> startCache("dual-" + index, DUAL_BUILD))
+            .mapToObj(index -> startCache("dual-" + index, newBuild))
             .toList();
     simulation.awaitResult(setOldEntry(oldCaches.get(0), -2));
     simulation.awaitResult(setNewEntry(newCaches.get(0), -1));

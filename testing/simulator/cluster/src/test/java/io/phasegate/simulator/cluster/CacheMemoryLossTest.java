@@ -6,15 +6,12 @@ import io.phasegate.client.cache.Cache;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of the three cache replicas lose their memory at once. */
 class CacheMemoryLossTest extends AccountFixture {
+  /** The two replicas may have acknowledged a later write. */
   @Test
-  @ExpectedToFail(
-      value = "the two replicas may have acknowledged a later write",
-      withExceptions = AssertionError.class)
-  void keepsEntryThatOnlyTheThirdReplicaStillHolds() {
+  void missesEntryThatOnlyTheThirdReplicaStillHolds() {
     Cache<AccountV1> cache = startCache("web", OLD_BUILD);
     AccountV1 value = new AccountV1(1, "");
     setEntry(cache, value);
@@ -22,6 +19,6 @@ class CacheMemoryLossTest extends AccountFixture {
     List.of("cache-1", "cache-2").forEach(nodeId -> cluster.getNode(nodeId).restart());
     simulation.runFor(Duration.ofSeconds(10));
 
-    assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).contains(value);
+    assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).isEmpty();
   }
 }

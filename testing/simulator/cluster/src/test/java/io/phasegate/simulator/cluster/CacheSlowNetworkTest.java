@@ -28,7 +28,7 @@ class CacheSlowNetworkTest extends AccountFixture {
   @MethodSource("listSeeds")
   void acknowledgesEverySetOfBothBuilds(int seed) {
     Random random = new Random(seed);
-    int clientCount = 1 << (seed % 3 * 2);
+    int clientCount = Integer.getInteger("cacheClientCount", 1 << (seed % 3 * 2));
     List<Duration> durations = new ArrayList<>();
     List<Cache<AccountV1>> oldCaches =
         IntStream.range(0, clientCount)

@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a process remembers of a lost state has no effect after the recovery. */
 class EarlierGenerationTest extends RecoveryFixture {
@@ -164,7 +163,6 @@ class EarlierGenerationTest extends RecoveryFixture {
   }
 
   @Test
-  @ExpectedToFail("The consumer acknowledges the message for the table that is then replaced")
   void runsStepOfBackupWhoseQueueIsRestoredFirstWhileConsumerRuns() {
     worker.enqueuePayments(List.of(PAYMENT));
     SimulatedDisk tableImage = createImage("table");
@@ -172,8 +170,7 @@ class EarlierGenerationTest extends RecoveryFixture {
     worker.payments.consumeAsync(OPTIONS, this::applyPayment);
     simulation.runFor(Duration.ofSeconds(20));
 
-    recoverFromImage("queue", queueImage);
-    recoverFromImage("table", tableImage);
+    restoreInTurn(Map.of("queue", queueImage, "table", tableImage), List.of("queue", "table"));
 
     assertThat(worker.getBalance("alice")).isEqualTo(100);
   }
@@ -189,12 +186,48 @@ class EarlierGenerationTest extends RecoveryFixture {
   }
 
   @Test
-  @ExpectedToFail("An application could run the follow-up's steps, so the table does not retain it")
   void deliversFollowUpOfBackupWhoseTableIsRestoredFirstWhileApplicationRuns() {
     Map<String, SimulatedDisk> images = createBackupWithFollowUp();
     new Worker<>(DUAL_BUILD);
 
-    assertThat(countFollowUpsAfterRestores(images, List.of("table", "queue"))).isOne();
+    restoreInTurn(images, List.of("table", "queue"));
+
+    assertThat(countPendingMessages("receipts")).isOne();
+  }
+
+  @Test
+  void sendsFollowUpOnceIfItsHandlerRunsWhileQueueIsRestoredFirst() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    Map<String, SimulatedDisk> images =
+        Map.of("table", createImage("table"), "queue", createImage("queue"));
+    restoreInTurn(images, List.of("queue"));
+    CompletableFuture<Void> handlerEnd = new CompletableFuture<>();
+    worker.payments.consumeAsync(
+        OPTIONS,
+        message ->
+            message
+                .runOnceAsync(
+                    "alice",
+                    transaction -> {
+                      transaction.enqueue(worker.receipts, PAYMENT);
+                      return CompletableFuture.allOf();
+                    })
+                .thenCompose(unused -> handlerEnd));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    restoreInTurn(images, List.of("table"));
+    handlerEnd.complete(null);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(countPendingMessages("receipts")).isOne();
+  }
+
+  private void restoreInTurn(Map<String, SimulatedDisk> images, List<String> groups) {
+    for (String group : groups) {
+      restoreCopy(group, images.get(group));
+      simulation.runFor(Duration.ofSeconds(30));
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.internal.config.Placement;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.simulator.SimulatedNetwork;
 import io.phasegate.simulator.SimulatedProcess;
@@ -17,12 +18,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * FleetStepProgress in a fleet that always has failed relay links and paused processes. {@code
  * -DmachineCount=1000} selects the full topology, and {@code -Dseed} another run.
  */
+@Tag("slow")
 class LargeFleetTest {
   private static final int MACHINE_COUNT = Integer.getInteger("machineCount", 200);
   private static final int FAILED_LINK_COUNT = 10;
@@ -140,7 +143,7 @@ class LargeFleetTest {
     Cut cut =
         new Cut(
             List.of(chooseItem(config.relay().selectGroup(config.relay().nodes(), group)).id()),
-            List.of(chooseItem(config.listRelayedNodes(group)).id()));
+            List.of(chooseItem(Placement.of(config).listRelayedNodes(group)).id()));
     addCut(cut);
     return () -> removeCut(cut);
   }

@@ -28,7 +28,7 @@ class MalformedRequestTest extends QueueFixture {
   private static final int ROUND_COUNT = 300;
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(5);
   private static final Set<String> COORDINATOR_METHODS =
-      Set.of("raiseFence", "confirmProposal", "suspendShard", "resumeShard");
+      Set.of("raiseFence", "confirmProposal", "suspendShard", "finishRestore", "resumeShard");
 
   static Stream<Arguments> listRuns() {
     return LongStream.range(0, Long.getLong("seeds", 2))

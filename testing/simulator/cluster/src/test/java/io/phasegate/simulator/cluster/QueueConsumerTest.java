@@ -221,7 +221,7 @@ class QueueConsumerTest extends QueueFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 5})
+  @ValueSource(ints = {2, 5, 10})
   void deadLettersOnlyTheMessageThatTerminatesItsConsumers(int maxAttempts) {
     Payment poison = new Payment("poison", 0, "");
     worker.enqueuePayments(List.of(PAYMENT, PAYMENT, poison, PAYMENT, PAYMENT, PAYMENT));
@@ -366,16 +366,95 @@ class QueueConsumerTest extends QueueFixture {
     assertThat(countPendingMessages("payments")).isZero();
   }
 
-  @Test
-  void suspectPausesNoOtherQueueDuringOutageOfTable() {
-    worker.enqueuePayments(List.of(PAYMENT));
-    for (int crashCount = 0; crashCount < 2; crashCount++) {
+  private void killWorkersDuringPayments(int killCount) {
+    for (int crashCount = 0; crashCount < killCount; crashCount++) {
       Worker<Payment> crashing = new Worker<>(DUAL_BUILD);
       crashing.payments.consumeAsync(OPTIONS, message -> new CompletableFuture<>());
       simulation.runFor(Duration.ofSeconds(1));
       crashing.process.kill();
       simulation.runFor(Duration.ofSeconds(5));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void runsJobsOfKilledWorkersTogetherAndBesideOtherQueue(int killCount) {
+    worker.enqueuePayments(List.of(PAYMENT, PAYMENT, PAYMENT, PAYMENT));
+    killWorkersDuringPayments(killCount);
+    AtomicInteger startedCount = new AtomicInteger();
+    worker.payments.consumeAsync(
+        OPTIONS,
+        message -> {
+          startedCount.incrementAndGet();
+          return new CompletableFuture<>();
+        });
+    worker.receipts.consumeAsync(OPTIONS, QueueFixture::acknowledgeMessage);
+
+    simulation.awaitResult(worker.receipts.enqueueAsync(PAYMENT)).getOrThrow();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(startedCount).hasValue(4);
+    assertThat(countPendingMessages("receipts")).isZero();
+  }
+
+  @Test
+  void poisonMessageEndsNoLastAttemptOfLongJob() {
+    Payment poison = new Payment("poison", 0, "");
+    worker.enqueuePayments(List.of(PAYMENT));
+    AtomicInteger jobStartCount = new AtomicInteger();
+    AtomicInteger jobEndCount = new AtomicInteger();
+    for (int startCount = 0; startCount < 12; startCount++) {
+      Worker<Payment> started = new Worker<>(DUAL_BUILD);
+      started.payments.consumeAsync(
+          OPTIONS.withMaxAttempts(10).withRetryDelay(Duration.ofMillis(10)),
+          message -> {
+            if (message.getValue().equals(poison)) {
+              started.process.schedule(Duration.ofMillis(200), started.process::kill);
+              return new CompletableFuture<>();
+            }
+            if (jobStartCount.incrementAndGet() <= 7) {
+              return CompletableFuture.failedFuture(new IllegalStateException("outage"));
+            }
+            return Futures.createDelay(started.process, OPTIONS.visibilityTimeout().multipliedBy(4))
+                .thenRun(jobEndCount::incrementAndGet);
+          });
+      if (startCount == 0) {
+        waitUntil(() -> jobStartCount.get() > 7);
+        worker.enqueuePayments(List.of(poison));
+      }
+      simulation.runFor(OPTIONS.visibilityTimeout().multipliedBy(10));
+    }
+
+    assertThat(jobEndCount).hasValue(1);
+    assertThat(simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10))).hasSize(1);
+  }
+
+  @Test
+  void startsNoSuspectBesideLongLastAttempt() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    killWorkersDuringPayments(2);
+    simulation.awaitResult(worker.receipts.enqueueAsync(PAYMENT)).getOrThrow();
+    Worker<Payment> crashing = new Worker<>(DUAL_BUILD);
+    crashing.receipts.consumeAsync(OPTIONS, message -> new CompletableFuture<>());
+    simulation.runFor(Duration.ofSeconds(1));
+    crashing.process.kill();
+    simulation.runFor(Duration.ofSeconds(5));
+    CompletableFuture<Void> lastAttempt = new CompletableFuture<>();
+    worker.receipts.consumeAsync(OPTIONS.withMaxAttempts(2), message -> lastAttempt);
+    simulation.runFor(OPTIONS.visibilityTimeout().multipliedBy(3));
+
+    worker.payments.consumeAsync(OPTIONS, QueueFixture::acknowledgeMessage);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(countPendingMessages("payments")).isOne();
+    lastAttempt.complete(null);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+  }
+
+  @Test
+  void suspectPausesNoOtherQueueDuringOutageOfTable() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    killWorkersDuringPayments(5);
     worker.dropTrafficTo(StoreKind.TABLE);
     worker.receipts.consumeAsync(OPTIONS, QueueFixture::acknowledgeMessage);
     simulation.runFor(Duration.ofSeconds(1));

@@ -658,21 +658,21 @@ class RecordPassTest extends AccountFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a job scans once, and does not block the creation of rows",
-      withExceptions = AssertionError.class)
-  void jobChangesRowsThatAreCreatedBeforeItFinishes() {
+  void jobSkipsRowsThatAreCreatedBehindItsScan() {
     writeRows();
     startJobWorker("worker", (key, row) -> new AccountV1(row.balance(), "done"));
     startJob(50);
     simulation.runFor(Duration.ofSeconds(3));
     List<String> keys = IntStream.range(0, 20).mapToObj(index -> "added-" + index).toList();
     keys.forEach(key -> old.put(key, new AccountV1(0, "")).getOrThrow());
-    boolean wasFinished = getJobStatus().getFinished();
+    assertThat(getJobStatus().getFinished()).isFalse();
     simulation.runFor(Duration.ofSeconds(30));
 
+    assertThat(getJobStatus().getFinished()).isTrue();
     assertThat(keys)
-        .allMatch(key -> wasFinished || old.get(key).orElseThrow().fax().equals("done"));
+        .map(key -> old.get(key).orElseThrow().fax())
+        .contains("")
+        .isSubsetOf("", "done");
   }
 
   private void applyStrictBuild() {

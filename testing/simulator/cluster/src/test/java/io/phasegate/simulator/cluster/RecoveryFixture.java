@@ -6,12 +6,15 @@ import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.internal.consensus.RaftHost;
 import io.phasegate.internal.consensus.RaftMethods;
 import io.phasegate.internal.consensus.protocol.TrustDiskRequest;
 import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ResumeChange;
 import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RequestHeader;
@@ -22,7 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Returns the nodes of the coordinator, the table or the queue to an older disk. */
@@ -49,6 +54,39 @@ abstract class RecoveryFixture extends QueueFixture {
     return cluster.getNode(group + "-3").getDisk().createImage();
   }
 
+  Map<String, SimulatedDisk> createAllImages(String group) {
+    simulation.runFor(Duration.ofSeconds(1));
+    Map<String, SimulatedDisk> images = new TreeMap<>();
+    cluster.getNodes().stream()
+        .filter(node -> node.getId().startsWith(group))
+        .forEach(node -> images.put(node.getId(), node.getDisk().createImage()));
+    return images;
+  }
+
+  void markRestored(Map<String, SimulatedDisk> images) {
+    images.forEach(
+        (nodeId, image) ->
+            RaftHost.markRestored(image, cluster.getConfig().dataDirectory().resolve(nodeId)));
+  }
+
+  /** Like {@link #trustImage}, but the third node starts on a copied directory. */
+  void restoreCopy(String group, SimulatedDisk image) {
+    SimulatedDisk copy = image.createImage();
+    markRestored(Map.of(group + "-3", copy));
+    trustImage(group, copy);
+  }
+
+  AdminResult sendFinishRestore() {
+    return cluster.executeCommand(
+        AdminCommand.newBuilder().setFinishRestore(Empty.getDefaultInstance()));
+  }
+
+  /** Ends the restore of only the table or the queue. */
+  void finishRestore() {
+    sendFinishRestore();
+    awaitRecovery();
+  }
+
   /** Empties two disks of {@code group}, and trusts {@code image} as the third. */
   void trustImage(String group, SimulatedDisk image) {
     cluster.getNode(group + "-1").restart(new SimulatedDisk());
@@ -62,15 +100,23 @@ abstract class RecoveryFixture extends QueueFixture {
 
   void trustDiskIfWaiting(String nodeId) {
     if (cluster.getNode(nodeId).findUnreadyReason().orElse("").contains("trust-disk")) {
-      simulation.awaitResult(
-          operator
-              .openChannel(cluster.getNode(nodeId).getAddress())
-              .call(
-                  RaftMethods.TRUST_DISK,
-                  TrustDiskRequest.newBuilder().setOperator("ana").setReason("lost").build(),
-                  Duration.ofSeconds(5)));
-      simulation.runFor(Duration.ofSeconds(1));
+      trustDisk(nodeId, /* startsEmpty= */ false);
     }
+  }
+
+  void trustDisk(String nodeId, boolean startsEmpty) {
+    simulation.awaitResult(
+        operator
+            .openChannel(cluster.getNode(nodeId).getAddress())
+            .call(
+                RaftMethods.TRUST_DISK,
+                TrustDiskRequest.newBuilder()
+                    .setOperator("ana")
+                    .setReason("lost")
+                    .setStartsEmpty(startsEmpty)
+                    .build(),
+                Duration.ofSeconds(5)));
+    simulation.runFor(Duration.ofSeconds(1));
   }
 
   /** Runs until every node serves, and every session has had time for a heartbeat. */

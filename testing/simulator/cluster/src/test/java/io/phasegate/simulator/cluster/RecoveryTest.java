@@ -44,7 +44,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryTest extends RecoveryFixture {
   private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
@@ -186,7 +185,7 @@ class RecoveryTest extends RecoveryFixture {
     checkCachedRows(worker);
 
     images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
-    awaitRecovery();
+    finishRestore();
 
     checkMessages(worker);
     checkCachedRows(worker);
@@ -205,7 +204,7 @@ class RecoveryTest extends RecoveryFixture {
 
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
       images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image.createImage()));
-      awaitRecovery();
+      finishRestore();
 
       checkMessages(worker);
       checkCachedRows(worker);
@@ -222,7 +221,7 @@ class RecoveryTest extends RecoveryFixture {
 
     cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
     images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
-    awaitRecovery();
+    finishRestore();
 
     assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
     checkMessages(worker);
@@ -243,7 +242,7 @@ class RecoveryTest extends RecoveryFixture {
 
     assertThatThrownBy(() -> writeTo(group)).hasMessageContaining("rule out a restore");
     cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
-    awaitRecovery();
+    finishRestore();
     assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
     checkMessages(worker);
     checkCachedRows(worker);
@@ -444,7 +443,7 @@ class RecoveryTest extends RecoveryFixture {
     Stream.of("cache-1", "cache-2", "cache-3")
         .map(cluster::getNode)
         .forEach(SimulatedNode::restart);
-    awaitRecovery();
+    finishRestore();
     assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
   }
 
@@ -513,7 +512,6 @@ class RecoveryTest extends RecoveryFixture {
   }
 
   @Test
-  @ExpectedToFail("Both restores begin the same generation, so the process keeps its producer ID")
   void acceptsEnqueueOfProcessThatWasPausedDuringSecondRestoreOfOneBackup() {
     Map<String, SimulatedDisk> images = createAllImages("");
     markRestored(images);
@@ -532,9 +530,36 @@ class RecoveryTest extends RecoveryFixture {
     assertThatNoException().isThrownBy(() -> worker.enqueuePayments(List.of(PAYMENT)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void processThatOutlivesTwoRestoresOfOneBackupAnswersLaterChecks(int leaderChangeCount) {
+    Map<String, SimulatedDisk> images = createAllImages("");
+    markRestored(images);
+    Map<String, SimulatedDisk> copies = new TreeMap<>(images);
+    copies.replaceAll((nodeId, image) -> image.createImage());
+    restoreImages(copies);
+    awaitRecovery();
+    for (int count = 0; count < leaderChangeCount; count++) {
+      cluster.getNode(cluster.getStatus().getLeaderNodeId()).restart();
+      awaitRecovery();
+    }
+    simulation.runFor(Duration.ofMinutes(1));
+    runUpgrade();
+    worker.process.pause();
+    restoreImages(images);
+    awaitRecovery();
+    worker.process.resume();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    cluster.startChange(FORMAT, 2);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getPhase()).isEqualTo(Phase.MIGRATED);
+  }
+
+  /** Every byte and message equals that of a power failure. */
   @Test
-  @ExpectedToFail("Without raft/restored, volume snapshots of all nodes look like a restart")
-  void restoreOfAllVolumeSnapshotsStartsGenerationWithoutMarkerFile() {
+  void unmarkedVolumeSnapshotsOfAllNodesCountAsRestart() {
     Map<String, SimulatedDisk> images = new TreeMap<>();
     List.of("table", "queue", "coordinator")
         .forEach(group -> images.putAll(createAllImages(group)));
@@ -547,7 +572,10 @@ class RecoveryTest extends RecoveryFixture {
         .forEach(node -> node.restart(images.getOrDefault(node.getId(), node.getDisk())));
     awaitRecovery();
 
-    assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
+    assertThat(Generations.getGeneration(getFenceEpoch())).isZero();
+    Worker<Payment> laterWorker = new Worker<>(DUAL_BUILD);
+    assertThat(laterWorker.getBalance("row-0")).isZero();
+    checkMessages(laterWorker);
   }
 
   @Test
@@ -666,16 +694,11 @@ class RecoveryTest extends RecoveryFixture {
         .isInstanceOf(ReadResult.Refusal.class);
     assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).contains(new Amount(2));
     cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    sendFinishRestore();
     waitUntil(
         () -> simulation.awaitResult(worker.balances.getAsync("key")) instanceof ReadResult.Value);
 
     assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).contains(new Amount(1));
-  }
-
-  private void markRestored(Map<String, SimulatedDisk> images) {
-    images.forEach(
-        (nodeId, image) ->
-            RaftHost.markRestored(image, cluster.getConfig().dataDirectory().resolve(nodeId)));
   }
 
   private void restoreImages(Map<String, SimulatedDisk> images) {
@@ -777,7 +800,7 @@ class RecoveryTest extends RecoveryFixture {
     images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
     assertThatThrownBy(() -> putPaymentRows(idleWorker)).hasMessageContaining("rule out a restore");
     simulation.getNetwork().healPartitions();
-    awaitRecovery();
+    finishRestore();
 
     checkCachedRows(worker);
   }
@@ -901,15 +924,6 @@ class RecoveryTest extends RecoveryFixture {
     checkMessages(newWorker);
     checkCachedRows(newWorker);
     assertThat(countRecords(StoreKind.TABLE, FORMAT)).isEqualTo(Map.of(2, (long) KEY_COUNT));
-  }
-
-  private Map<String, SimulatedDisk> createAllImages(String group) {
-    simulation.runFor(Duration.ofSeconds(1));
-    Map<String, SimulatedDisk> images = new TreeMap<>();
-    cluster.getNodes().stream()
-        .filter(node -> node.getId().startsWith(group))
-        .forEach(node -> images.put(node.getId(), node.getDisk().createImage()));
-    return images;
   }
 
   private CompletableFuture<Void> creditAccount(Message<?> message, String key) {

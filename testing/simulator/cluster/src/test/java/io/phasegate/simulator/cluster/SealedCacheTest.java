@@ -13,6 +13,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.internal.store.cache.CacheNode;
+import io.phasegate.internal.store.driver.CacheMethods;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.RaiseFenceRequest;
@@ -111,9 +112,10 @@ class SealedCacheTest extends AccountFixture {
     network.partitionHosts(COORDINATOR_HOSTS, List.of("cache-2"));
     network.addCallObserver(
         call -> {
-          if (call.request() instanceof RaiseFenceRequest request
-              && request.getState().getCacheReplicaMap().getGeneration() == 1) {
-            network.partitionHosts(COORDINATOR_HOSTS, List.of("cache-3"));
+          // The seal needs this answer, and the next map is committed only after it.
+          if (call.method().equals(CacheMethods.CHECK_FENCE_RECOVERABLE)
+              && call.receiver().getHost().equals("cache-3")) {
+            COORDINATOR_HOSTS.forEach(host -> network.dropTraffic(host, "cache-3"));
           }
         });
     cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);

@@ -3,150 +3,46 @@ package io.phasegate.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.phasegate.client.Phasegate;
 import io.phasegate.client.queue.ConsumerOptions;
-import io.phasegate.client.queue.Queue;
 import io.phasegate.client.result.WriteResult;
-import io.phasegate.client.table.Table;
+import io.phasegate.core.format.Converter;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
-import io.phasegate.core.store.FencedStore;
-import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.BackfillProgress;
-import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.Blocker;
 import io.phasegate.internal.protocol.ContractChange;
 import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.PassStatus;
 import io.phasegate.internal.protocol.PauseChange;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.PhaseTransition;
 import io.phasegate.internal.protocol.PromoteChange;
 import io.phasegate.internal.protocol.RollbackChange;
+import io.phasegate.internal.protocol.ThrottleChange;
 import io.phasegate.protocol.ConvertRequest;
-import io.phasegate.protocol.CountVersionsRequest;
-import io.phasegate.protocol.FormatState;
-import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.RecordSelection;
 import io.phasegate.protocol.ScanRequest;
-import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.StagingTarget;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.simulator.SimulatedDisk;
-import io.phasegate.simulator.SimulatedProcess;
-import io.phasegate.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Staged changes of a format that loses a field in each conversion. */
-class StagingTest {
-  record ItemV1(long id, String onlyV1) {}
-
-  record ItemV2(long id, String onlyV2) {}
-
-  record ItemV3(long id) {}
-
-  private static final String FORMAT = "item";
-  private static final int ROW_COUNT = 100;
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final Format<ItemV1> OLD_BUILD =
-      Format.define(FORMAT, 1, JsonCodec.of(ItemV1.class));
-  private static final Format<ItemV2> DUAL_BUILD = createDualBuild(item -> "derived");
-  private static final Format<ItemV2> NEW_BUILD =
-      Format.define(FORMAT, 2, JsonCodec.of(ItemV2.class));
-  private static final Format<ItemV3> CHAINED_BUILD =
-      DUAL_BUILD.addVersion(
-          3,
-          JsonCodec.of(ItemV3.class),
-          item -> new ItemV3(item.id()),
-          item -> new ItemV2(item.id(), ""));
-
-  private final Simulation simulation = new Simulation(1);
-
-  /** The log is short, so that a replica that was down needs a snapshot. */
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          simulation,
-          new ClusterOptions(
-                  3,
-                  kind -> 3,
-                  0,
-                  Duration.ofSeconds(2),
-                  new RaftOptions(2048, 2, RaftOptions.DEFAULT.restartRule()),
-                  (nodeId, term) -> {})
-              .withMinStagedRecordCount(1),
-          StoreKind.TABLE,
-          StoreKind.QUEUE);
-
-  private final List<ConvertRequest> conversionsInPlace = new ArrayList<>();
-  private int applicationCount;
-  private Application<ItemV1> old;
-
-  private final class Application<T> {
-    final SimulatedProcess process;
-    final Phasegate client;
-    final Table<T> table;
-    final Queue<T> queue;
-
-    Application(Format<T> format, boolean isWorker) {
-      String host = "application-" + ++applicationCount;
-      SimulatedApplication application =
-          cluster.startApplication(
-              host, builder -> builder.buildName(host).format(format).backfill(isWorker));
-      process = application.process();
-      client = application.client();
-      table = client.getTable(format);
-      queue = client.getQueue(format, "items");
-    }
-
-    void putRow(int id, T value) {
-      simulation.awaitResult(table.putAsync("key-" + id, value)).getOrThrow();
-    }
-
-    void deleteRow(int id) {
-      simulation.awaitResult(table.deleteAsync("key-" + id)).getOrThrow();
-    }
-
-    Optional<T> getRow(int id) {
-      return simulation.awaitResult(table.getAsync("key-" + id)).getOrThrow();
-    }
-
-    Map<Integer, T> readRows() {
-      Map<Integer, T> rows = new HashMap<>();
-      IntStream.range(0, ROW_COUNT).forEach(id -> getRow(id).ifPresent(row -> rows.put(id, row)));
-      return rows;
-    }
-
-    void stop() {
-      simulation.awaitResult(client.closeAsync());
-      process.kill();
-    }
-  }
-
-  @BeforeEach
-  void writeRows() {
-    old = new Application<>(OLD_BUILD, true);
-    IntStream.range(0, ROW_COUNT).forEach(id -> old.putRow(id, new ItemV1(id, "original")));
-    simulation
-        .getNetwork()
-        .addCallObserver(
-            call -> {
-              if (call.request() instanceof ConvertRequest request && !request.hasStagingTarget()) {
-                conversionsInPlace.add(request);
-              }
-            });
+class StagingTest extends StagingFixture {
+  StagingTest() {
+    super(/* addedNodeCount= */ 0);
   }
 
   @Test
@@ -168,6 +64,110 @@ class StagingTest {
     expected.put(1, new ItemV2(-1, "derived"));
     expected.remove(2);
     assertThat(new Application<>(NEW_BUILD, false).readRows()).isEqualTo(expected);
+  }
+
+  @Test
+  void freezesNoRecordUntilAWorkerHasTheNewVersion() {
+    new Application<>(DUAL_BUILD, /* isWorker= */ false);
+    cluster.startChange(FORMAT, 2);
+    assertStagedSoon(0);
+    assertThat(sumCounts(counts -> counts.getStaging().getFrozenRecordCount())).isZero();
+
+    new Application<>(DUAL_BUILD, /* isWorker= */ true);
+
+    assertStagedSoon(ROW_COUNT);
+    assertThat(getLatestChange().getPhase()).isEqualTo(Phase.PENDING);
+  }
+
+  @Test
+  void checkReadsNoRecordThatItsBuildHasStaged() {
+    List<StagingTarget> targets = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof ConvertRequest request && request.hasStagingTarget()) {
+                targets.add(request.getStagingTarget());
+              }
+            });
+    new Application<>(DUAL_BUILD, true);
+    cluster.startChange(FORMAT, 2);
+    assertStagedSoon(ROW_COUNT);
+    String build = targets.get(0).getBuilds(0);
+    old.putRow(ROW_COUNT, new ItemV1(ROW_COUNT, "late"));
+    FormatCapability capability = DUAL_BUILD.getCapability();
+
+    assertThat(scanForCheck(capability, build))
+        .singleElement()
+        .asString()
+        .endsWith("key-" + ROW_COUNT);
+    assertThat(scanForCheck(createDualBuild(item -> "other").getCapability(), build))
+        .hasSize(ROW_COUNT + 1);
+    assertThat(scanForCheck(capability, build + "-hotfix")).hasSize(ROW_COUNT + 1);
+  }
+
+  @Test
+  void checkListsARecordWhoseResidualCannotBeComputed() {
+    old.putRow(7, new ItemV1(7, "unexpected"));
+    Format<ItemV2> falselyLossless =
+        OLD_BUILD.addVersion(
+            2,
+            JsonCodec.of(ItemV2.class),
+            Converter.of(
+                    (ItemV1 item) ->
+                        new ItemV2(
+                            item.id(), item.onlyV1().equals("unexpected") ? "" : item.onlyV1()))
+                .declareLossless(),
+            Converter.of((ItemV2 item) -> new ItemV1(item.id(), item.onlyV2())));
+    cluster.startChange(FORMAT, 2);
+
+    new Application<>(falselyLossless, true);
+
+    assertStagedSoon(ROW_COUNT - 1);
+    assertThat(cluster.getStatus().getPassesList())
+        .singleElement()
+        .matches(pass -> pass.getFinished() && pass.getProgress().getQuarantinedRecordCount() == 1);
+  }
+
+  @Test
+  void canDeployWaitsForACheckWhoseWorkerLeftWhileItFollowedStaging() {
+    cluster.startChange(FORMAT, 2);
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setThrottle(ThrottleChange.newBuilder().setFormat(FORMAT).setMaxRecordsPerSecond(3)));
+    new Application<>(DUAL_BUILD, false);
+    Application<ItemV2> worker = new Application<>(DUAL_BUILD, true);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getStatus().getPasses(0).getProgress().getThrottleReason())
+        .isEqualTo("the records are checked as they are staged");
+
+    worker.stop();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(countUnfinishedChecks()).as("until a successor connects").isOne();
+    new Application<>(DUAL_BUILD, true);
+    simulation.runFor(TIMEOUT);
+    assertThat(countUnfinishedChecks()).isZero();
+    assertThat(cluster.getStatus().getPassesList())
+        .singleElement()
+        .matches(PassStatus::getFinished);
+  }
+
+  private int countUnfinishedChecks() {
+    return simulation
+        .awaitResult(cluster.getAdmin().checkDeployment(AccountFixture.describeBuild(DUAL_BUILD)))
+        .getUnfinishedChecksCount();
+  }
+
+  @Test
+  void checkListsARecordThatExceedsTheSizeLimitOnlyWithItsResidual() {
+    old.putRow(7, new ItemV1(7, "x".repeat(600_000)));
+    cluster.startChange(FORMAT, 2);
+
+    new Application<>(createDualBuild(item -> "y".repeat(item.onlyV1().length())), true);
+
+    assertStagedSoon(ROW_COUNT - 1);
+    assertThat(cluster.getStatus().getPasses(0).getProgress().getQuarantinedRecordCount()).isOne();
   }
 
   @Test
@@ -330,6 +330,27 @@ class StagingTest {
     finishChange(current);
     assertThat(new Application<>(NEW_BUILD, false).readRows())
         .isEqualTo(createConvertedRows("derived"));
+  }
+
+  @Test
+  void showsAPauseDuringTheSealAndOffersNoRollback() {
+    migrateRows();
+    cluster.contractChange(FORMAT);
+    runUntilSealIsSent();
+    simulation
+        .getNetwork()
+        .partitionHosts(
+            cluster.getCoordinatorNodes().stream().map(SimulatedNode::getId).toList(),
+            List.of("table-1", "table-2", "table-3"));
+
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setPause(PauseChange.newBuilder().setFormat(FORMAT).setReason("incident")));
+
+    assertThat(cluster.getChangeStatus(FORMAT).getBlockersList())
+        .filteredOn(blocker -> blocker.getKind() == Blocker.Kind.PAUSED)
+        .extracting(Blocker::getNextAction)
+        .containsExactly("run `phasegate resume item`");
   }
 
   @Test
@@ -509,18 +530,17 @@ class StagingTest {
     assertThat(countRecords(2)).isEqualTo(expected.size());
   }
 
-  private static Format<ItemV2> createDualBuild(Function<ItemV1, String> derivation) {
-    return OLD_BUILD.addVersion(
-        2,
-        JsonCodec.of(ItemV2.class),
-        item -> new ItemV2(Math.toIntExact(item.id()), derivation.apply(item)),
-        item -> new ItemV1(item.id(), ""));
-  }
+  @Test
+  void keepsTheThrottleInARollback() {
+    migrateRows();
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setThrottle(ThrottleChange.newBuilder().setFormat(FORMAT).setMaxRecordsPerSecond(5)));
 
-  private static Map<Integer, ItemV2> createConvertedRows(String derivedValue) {
-    Map<Integer, ItemV2> rows = new HashMap<>();
-    IntStream.range(0, ROW_COUNT).forEach(id -> rows.put(id, new ItemV2(id, derivedValue)));
-    return rows;
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setRollback(RollbackChange.newBuilder().setFormat(FORMAT)));
+
+    assertThat(getLatestChange().getMaxRecordsPerSecond()).isEqualTo(5);
   }
 
   @Test
@@ -537,77 +557,5 @@ class StagingTest {
       highestStagedCount = Math.max(highestStagedCount, progress.getStagedRecordCount());
     }
     assertThat(highestStagedCount).isEqualTo(ROW_COUNT);
-  }
-
-  /** Runs the change until it is MIGRATED with every row staged, and returns its worker. */
-  private Application<ItemV2> migrateRows() {
-    old.stop();
-    Application<ItemV2> current = new Application<>(DUAL_BUILD, true);
-    cluster.startChange(FORMAT, 2);
-    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
-    assertThat(countRecords(1)).isEqualTo(ROW_COUNT);
-    return current;
-  }
-
-  private void finishChange(Application<?> worker) {
-    cluster.contractChange(FORMAT);
-    cluster.runUntilPhase(FORMAT, Phase.STABLE);
-    worker.stop();
-  }
-
-  private void runUntilSealIsSent() {
-    AtomicBoolean isSent = new AtomicBoolean();
-    simulation
-        .getNetwork()
-        .addCallObserver(
-            call -> {
-              if (call.request() instanceof RaiseFenceRequest request
-                  && request.getState().getFormatsOrThrow(FORMAT).getSealed()) {
-                isSent.set(true);
-              }
-            });
-    simulation.runUntil(isSent::get, TIMEOUT);
-  }
-
-  private void assertStagedSoon(long recordCount) {
-    simulation.runFor(Duration.ofSeconds(5));
-    assertThat(cluster.getChangeStatus(FORMAT).getBackfill().getStagedRecordCount())
-        .isEqualTo(recordCount);
-  }
-
-  private Change getLatestChange() {
-    return cluster.getChangeStatus(FORMAT).getChange();
-  }
-
-  private FormatState getFormatState() {
-    return simulation
-        .awaitResult(cluster.getStores().getTable().getRecoveryState(0))
-        .getFence()
-        .getFormatsOrThrow(FORMAT);
-  }
-
-  /** Counts neither a repeated request nor the removal of residuals. */
-  private long countConversionsInPlace() {
-    return conversionsInPlace.stream()
-        .flatMap(request -> request.getRecordsList().stream())
-        .filter(record -> record.getExpectedVersion() != record.getEnvelope().getVersion())
-        .distinct()
-        .count();
-  }
-
-  private long countRecords(int version) {
-    return sumCounts(counts -> counts.getRecordCountsOrDefault(version, 0));
-  }
-
-  private long sumCounts(ToLongFunction<VersionCounts> selector) {
-    FencedStore table = cluster.getStores().getTable();
-    return IntStream.range(0, table.getShardCount())
-        .mapToObj(
-            shard ->
-                table.countVersions(
-                    CountVersionsRequest.newBuilder().setShard(shard).setFormat(FORMAT).build()))
-        .map(simulation::awaitResult)
-        .mapToLong(selector)
-        .sum();
   }
 }

@@ -7,15 +7,20 @@ import io.phasegate.simulator.random.MutatingClassLoader.MethodPatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Breaks one safeguard at a time, and expects ordinary random runs to violate its promise. */
+@Tag("shards=9")
 class SafeguardTest {
   private static final int MAX_SEED_COUNT = 1000;
+  private static final int SHARD_COUNT = Integer.getInteger("test.shardCount", 1);
+  private static final int SHARD_INDEX = Integer.getInteger("test.shardIndex", 0);
   private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   /** The entry point into the broken copy, which shares only JDK types with the test. */
@@ -136,8 +141,15 @@ class SafeguardTest {
                 "internal.client.operation.RetryPolicy", "recordFenceRefusal", "return false;")));
   }
 
+  static Stream<Arguments> listSafeguardsOfShard() {
+    List<Arguments> safeguards = listSafeguards().toList();
+    return IntStream.range(0, safeguards.size())
+        .filter(index -> index % SHARD_COUNT == SHARD_INDEX)
+        .mapToObj(safeguards::get);
+  }
+
   @ParameterizedTest(name = "{0}")
-  @MethodSource("listSafeguards")
+  @MethodSource("listSafeguardsOfShard")
   void checkerReportsBrokenSafeguard(String safeguard, Property expected, List<MethodPatch> patches)
       throws Exception {
     @SuppressWarnings("unchecked")

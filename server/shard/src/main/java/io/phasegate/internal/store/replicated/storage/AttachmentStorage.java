@@ -7,6 +7,7 @@ import io.phasegate.internal.consensus.protocol.Attachment;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.internal.store.replicated.protocol.ManifestEntry;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,8 +39,12 @@ public final class AttachmentStorage implements KeyValueStorage, AttachmentOwner
 
   private final BufferedStorage storage;
   private final AttachmentFiles files;
+  private volatile @Nullable UncheckedIOException openFailure;
 
-  /** Opens the storage in {@code directory}, which may be a copy of a snapshot. */
+  /**
+   * Opens the storage in {@code directory}, which may be a copy of a snapshot. After an I/O
+   * failure, {@link #checkHealth} throws until {@link #reopen} succeeds.
+   */
   public AttachmentStorage(
       StorageEngine engine, Disk disk, Path directory, LongSupplier fileIdSource) {
     files =
@@ -47,7 +52,11 @@ public final class AttachmentStorage implements KeyValueStorage, AttachmentOwner
             disk, directory.resolveSibling(directory.getFileName() + ".attachments"), fileIdSource);
     files.importFiles(directory);
     storage = new BufferedStorage(engine.openStorage(disk, directory));
-    discardDataIfIncomplete();
+    try {
+      discardDataIfIncomplete();
+    } catch (UncheckedIOException e) {
+      openFailure = e;
+    }
   }
 
   /** Returns the writes that store {@code values}, whose keys ascend. */
@@ -139,6 +148,10 @@ public final class AttachmentStorage implements KeyValueStorage, AttachmentOwner
 
   @Override
   public void checkHealth() {
+    UncheckedIOException failure = openFailure;
+    if (failure != null) {
+      throw failure;
+    }
     files.checkHealth();
     storage.checkHealth();
   }
@@ -148,6 +161,7 @@ public final class AttachmentStorage implements KeyValueStorage, AttachmentOwner
     files.reopen();
     storage.reopen();
     discardDataIfIncomplete();
+    openFailure = null;
   }
 
   @Override

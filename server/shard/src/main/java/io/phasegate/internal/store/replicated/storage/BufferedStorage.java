@@ -63,7 +63,8 @@ public final class BufferedStorage implements KeyValueStorage {
       deletesRange |= mutation instanceof Mutation.DeleteRange;
       pendingBytes += mutation instanceof Mutation.Put put ? put.value().length : 0;
     }
-    if (deletesRange) {
+    // A batch that would be written at once needs no index.
+    if (deletesRange || mutations.size() >= MAX_PENDING_COUNT) {
       writePending(mutations);
       return;
     }

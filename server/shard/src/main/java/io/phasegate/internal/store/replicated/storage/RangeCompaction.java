@@ -27,8 +27,17 @@ final class RangeCompaction implements AutoCloseable {
   private final CompactRangeOptions options =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
 
-  /** Blocks until the compaction ends. A failure only postpones the release of the space. */
-  void compactRange(RocksDB database, ColumnFamilyHandle family, Mutation.DeleteRange range) {
+  static boolean hasRangeDeletions(RocksDB database, ColumnFamilyHandle family)
+      throws RocksDBException {
+    return database.getPropertiesOfAllTables(family).values().stream()
+        .anyMatch(properties -> properties.getNumRangeDeletions() > 0);
+  }
+
+  /**
+   * Blocks until the compaction ends, and returns false if there was none. A failure only postpones
+   * the release of the space.
+   */
+  boolean compactRange(RocksDB database, ColumnFamilyHandle family, Mutation.DeleteRange range) {
     try (Slice start = new Slice(range.key());
         Slice end = new Slice(range.end())) {
       long byteCount =
@@ -37,10 +46,12 @@ final class RangeCompaction implements AutoCloseable {
                   family, List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
       if (KeyValueStorage.isBulkKey(range.key()) || byteCount >= MIN_DEFAULT_FAMILY_BYTES) {
         database.compactRange(family, range.key(), range.end(), options);
+        return true;
       }
     } catch (RocksDBException e) {
       LOGGER.debug("The compaction of a deleted range failed or was cancelled", e);
     }
+    return false;
   }
 
   /** While {@code canceled} is true, running and new compactions end early. */

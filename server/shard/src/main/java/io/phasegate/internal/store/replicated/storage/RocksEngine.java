@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.protocol.ErrorCode;
@@ -13,23 +14,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -45,8 +39,6 @@ public final class RocksEngine implements StorageEngine {
   private static final long WRITEBACK_BYTES = 64 << 10;
   private static final long MIN_MEMTABLE_BYTES = 12 * MEBIBYTE;
 
-  private static final long DELETED_BYTES_PER_SECOND = 256 * MEBIBYTE;
-
   static {
     loadNativeLibrary();
   }
@@ -54,36 +46,28 @@ public final class RocksEngine implements StorageEngine {
   private final LRUCache blockCache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter;
-  private final SstFileManager fileManager;
+  private final SpaceReclaimer reclaimer;
   private final FlushThreadPool flushThreads;
-
-  /** Its one thread exists only while it has work, so the engine need not close it. */
-  private final Executor compactionExecutor =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          1,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          task -> new Thread(task, "range-compaction"));
 
   private final DBOptions options;
   private final ColumnFamilyOptions defaultFamily;
   private final ColumnFamilyOptions bulkFamily;
 
   /**
-   * Creates an engine with the option {@code memoryMebibytes} of {@code store}. {@code seed} varies
-   * the memtable size, so that the replicas of a shard do not all flush at once.
+   * Creates an engine with the option {@code memoryMebibytes} of {@code store}. Its memtable size
+   * is random, so that the replicas of a shard do not all flush at once.
    */
-  public RocksEngine(StoreConfig store, int processorCount, long seed) {
-    long memtableBytes = MIN_MEMTABLE_BYTES + Math.floorMod(seed, MIN_MEMTABLE_BYTES / 2);
+  public RocksEngine(StoreConfig store, Environment environment) {
+    int processorCount = environment.getProcessorCount();
+    long memtableBytes =
+        MIN_MEMTABLE_BYTES + Math.floorMod(environment.nextRandomLong(), MIN_MEMTABLE_BYTES / 2);
     long memoryBytes = parseMemoryMebibytes(store.options().path("memoryMebibytes")) * MEBIBYTE;
 
     // A block enters the protected half on its second use, so a scan cannot evict hot rows.
     blockCache = new LRUCache(memoryBytes, 4, /* strictCapacityLimit= */ false, 0.5);
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
     filter = new BloomFilter(10);
-    fileManager = createFileManager();
+    reclaimer = new SpaceReclaimer(environment);
     flushThreads = new FlushThreadPool(processorCount);
     options =
         new DBOptions()
@@ -100,7 +84,7 @@ public final class RocksEngine implements StorageEngine {
             .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
             .setBytesPerSync(WRITEBACK_BYTES)
             .setStrictBytesPerSync(true)
-            .setSstFileManager(fileManager)
+            .setSstFileManager(reclaimer.fileManager)
             .setMaxOpenFiles(MAX_OPEN_FILES_PER_SHARD)
             .setAllowFAllocate(false)
             .setAvoidUnnecessaryBlockingIO(true)
@@ -141,7 +125,7 @@ public final class RocksEngine implements StorageEngine {
         directory,
         options,
         flushThreads,
-        compactionExecutor,
+        reclaimer,
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, defaultFamily),
             new ColumnFamilyDescriptor("bulk".getBytes(UTF_8), bulkFamily)));
@@ -153,7 +137,7 @@ public final class RocksEngine implements StorageEngine {
     defaultFamily.close();
     bulkFamily.close();
     filter.close();
-    fileManager.close();
+    reclaimer.close();
     writeBufferManager.close();
     blockCache.close();
   }
@@ -169,22 +153,6 @@ public final class RocksEngine implements StorageEngine {
       new SystemDisk().deleteRecursively(directory);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot extract the RocksDB library: " + e, e);
-    }
-  }
-
-  /**
-   * Deletes files a mebibyte at a time, because a disk that discards blocks delays other writes.
-   */
-  private static SstFileManager createFileManager() {
-    try {
-      return new SstFileManager(
-          Env.getDefault(),
-          null,
-          DELETED_BYTES_PER_SECOND,
-          SstFileManager.MAX_TRASH_DB_RATION_DEFAULT,
-          MEBIBYTE);
-    } catch (RocksDBException e) {
-      throw new IllegalStateException("cannot create the RocksDB file manager: " + e, e);
     }
   }
 

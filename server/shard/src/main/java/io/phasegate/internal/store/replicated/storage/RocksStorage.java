@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -29,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One RocksDB database. It has no write-ahead log, because the Raft log is replayed instead. */
-final class RocksStorage implements KeyValueStorage {
+final class RocksStorage implements KeyValueStorage, SpaceReclaimer.Database {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksStorage.class);
 
   /**
@@ -41,6 +40,8 @@ final class RocksStorage implements KeyValueStorage {
   private static final String SEQUENCE_FILE = "SEQUENCE";
 
   private static final int BULK_FAMILY_INDEX = 1;
+  private static final Mutation.DeleteRange ALL_BULK_KEYS =
+      new Mutation.DeleteRange(new byte[] {BULK_KIND}, new byte[] {BULK_KIND + 1});
   private static final int NORMAL_LEVEL0_FILE_COUNT = 16;
   private static final int LAG_MILLIS_PER_LEVEL0_FILE = 100;
 
@@ -48,7 +49,7 @@ final class RocksStorage implements KeyValueStorage {
   private final Path directory;
   private final DBOptions options;
   private final FlushThreadPool flushThreads;
-  private final Executor compactionExecutor;
+  private final SpaceReclaimer reclaimer;
   private final RangeCompaction rangeCompaction = new RangeCompaction();
   private final List<ColumnFamilyDescriptor> familyDescriptors;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -71,16 +72,22 @@ final class RocksStorage implements KeyValueStorage {
       Path directory,
       DBOptions options,
       FlushThreadPool flushThreads,
-      Executor compactionExecutor,
+      SpaceReclaimer reclaimer,
       List<ColumnFamilyDescriptor> familyDescriptors) {
     this.familyDescriptors = familyDescriptors;
     this.disk = disk;
     this.directory = directory;
     this.options = options;
     this.flushThreads = flushThreads;
-    this.compactionExecutor = compactionExecutor;
+    this.reclaimer = reclaimer;
     disk.deleteRecursively(getSiblingDirectory("replaced"));
-    this.database = openDatabase();
+    try {
+      database = openDatabase();
+    } catch (UncheckedIOException e) {
+      // RocksDB writes a manifest when it opens, which a full disk refuses.
+      firstFailure = e;
+    }
+    reclaimer.addDatabase(this);
   }
 
   @Override
@@ -122,20 +129,25 @@ final class RocksStorage implements KeyValueStorage {
     }
     for (Mutation mutation : mutations) {
       if (mutation instanceof Mutation.DeleteRange range && range.compacts()) {
-        compactionExecutor.execute(() -> compactRange(range));
+        reclaimer.submitCompaction(() -> compactRange(range));
       }
     }
   }
 
-  private void compactRange(Mutation.DeleteRange range) {
+  private boolean compactRange(Mutation.DeleteRange range) {
     long stamp = handleLock.readLock();
     try {
-      if (database != null) {
-        rangeCompaction.compactRange(database, getFamily(range.key()), range);
-      }
+      return database != null
+          && rangeCompaction.compactRange(database, getFamily(range.key()), range);
     } finally {
       handleLock.unlockRead(stamp);
     }
+  }
+
+  @Override
+  public boolean isShortOfSpace() {
+    return ReclamationPolicy.isShortOfSpace(
+        disk.getUsableBytes(directory), disk.getTotalBytes(directory));
   }
 
   @Override
@@ -236,6 +248,7 @@ final class RocksStorage implements KeyValueStorage {
 
   @Override
   public void close() {
+    reclaimer.removeDatabase(this);
     closeDatabase();
     writeOptions.close();
     rangeCompaction.close();
@@ -282,6 +295,10 @@ final class RocksStorage implements KeyValueStorage {
         throw new RocksDBException(
             message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
       }
+      // The compaction that a deletion had scheduled does not survive a restart.
+      if (RangeCompaction.hasRangeDeletions(opened, families.get(BULK_FAMILY_INDEX))) {
+        reclaimer.submitCompaction(() -> compactRange(ALL_BULK_KEYS));
+      }
       return opened;
     } catch (RocksDBException e) {
       opened.close();
@@ -319,6 +336,7 @@ final class RocksStorage implements KeyValueStorage {
     long stamp = handleLock.readLock();
     try {
       if (database == null) {
+        checkHealth();
         throw new UncheckedIOException(new IOException("directory=" + directory + " is closed"));
       }
 

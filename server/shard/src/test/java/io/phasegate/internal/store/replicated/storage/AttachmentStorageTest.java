@@ -11,6 +11,7 @@ import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.consensus.protocol.Attachment;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.runtime.DiskFile;
+import io.phasegate.rpc.SystemEnvironment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,14 +29,15 @@ import org.rocksdb.RocksIterator;
 
 /** Attached values on RocksDB and real files. */
 class AttachmentStorageTest {
+  private static final SystemEnvironment ENVIRONMENT = new SystemEnvironment();
+
   private final Disk disk = new SystemDisk();
   private final SplittableRandom random = new SplittableRandom(1);
   private final StorageEngine engine =
       new RocksEngine(
           new StoreConfig(
               StoreConfig.BUILT_IN, 1, 1, List.of(), JsonNodeFactory.instance.objectNode()),
-          2,
-          1);
+          ENVIRONMENT);
   @TempDir private Path directory;
   private AttachmentStorage storage;
 

@@ -1,6 +1,7 @@
 package io.phasegate.internal.store.replicated.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,14 +11,21 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.runtime.DiskFile;
+import io.phasegate.rpc.SystemEnvironment;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
@@ -28,12 +36,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyValueStorageTest {
+  private static final SystemEnvironment ENVIRONMENT = new SystemEnvironment();
+
   private final Disk disk = new SystemDisk();
   @TempDir Path directory;
 
   private static RocksEngine createRocksEngine(ObjectNode options) {
     return new RocksEngine(
-        new StoreConfig(StoreConfig.BUILT_IN, 1, 1, List.of(), options), 2, /* seed= */ 0);
+        new StoreConfig(StoreConfig.BUILT_IN, 1, 1, List.of(), options), ENVIRONMENT);
   }
 
   private static byte[] createKey(int index) {
@@ -366,9 +376,74 @@ class KeyValueStorageTest {
       }
     }
 
+    @Test
+    @Timeout(120)
+    void deletesFilesOfRangeThatWasNotCompactedBeforeRestart() throws InterruptedException {
+      byte[] start = {KeyValueStorage.BULK_KIND, 1};
+      byte[] end = {KeyValueStorage.BULK_KIND, 2};
+      // A first compaction empties level 0, so that the next flush starts none.
+      storage.write(List.of(new Mutation.Put(start, new byte[1000])));
+      storage.flush();
+      List<String> firstBlobNames = listBlobNames();
+      storage.write(
+          List.of(
+              new Mutation.DeleteRange(start, end, /* compacts= */ true),
+              new Mutation.Put(start, new byte[1000])));
+      while (listBlobNames().containsAll(firstBlobNames)) {
+        Thread.sleep(20);
+      }
+      storage.write(List.of(new Mutation.DeleteRange(start, end)));
+      storage.flush();
+      assertThat(hasBlobFile()).isTrue();
+
+      storage.reopen();
+
+      while (hasBlobFile()) {
+        Thread.sleep(20);
+      }
+    }
+
+    /** RocksDB renames a file to NAME.trash only if it deletes it at a limited rate. */
+    @Test
+    void limitsRateOfDeletionAlsoWhenNoFileRemains() throws IOException, InterruptedException {
+      byte[] start = {KeyValueStorage.BULK_KIND, 1};
+      byte[] end = {KeyValueStorage.BULK_KIND, 2};
+      for (byte index = 0; index < 4; index++) {
+        byte[] key = {KeyValueStorage.BULK_KIND, 1, index};
+        storage.write(List.of(new Mutation.Put(key, new byte[4 << 20])));
+        storage.flush();
+      }
+      Path shardDirectory = directory.resolve("shard");
+      Set<String> blobNames = new TreeSet<>(disk.listNames(shardDirectory));
+      blobNames.removeIf(name -> !name.endsWith(".blob"));
+      Set<String> createdNames = new TreeSet<>();
+
+      try (WatchService watcher = shardDirectory.getFileSystem().newWatchService()) {
+        shardDirectory.register(watcher, ENTRY_CREATE);
+        storage.write(List.of(new Mutation.DeleteRange(start, end, /* compacts= */ true)));
+        while (hasBlobFile()) {
+          Thread.sleep(20);
+        }
+        // Events arrive in order, so that of this file follows those of the deletions.
+        Files.createFile(shardDirectory.resolve("end"));
+        while (!createdNames.contains("end")) {
+          WatchKey key = watcher.take();
+          key.pollEvents().forEach(event -> createdNames.add(String.valueOf(event.context())));
+          key.reset();
+        }
+      }
+
+      assertThat(blobNames).hasSize(4).allMatch(name -> createdNames.contains(name + ".trash"));
+    }
+
     private boolean hasBlobFile() {
+      return !listBlobNames().isEmpty();
+    }
+
+    private List<String> listBlobNames() {
       return disk.listNames(directory.resolve("shard")).stream()
-          .anyMatch(name -> name.endsWith(".blob"));
+          .filter(name -> name.endsWith(".blob"))
+          .toList();
     }
 
     @Test

@@ -1,0 +1,2 @@
+-- A schema version that changes no table.
+SELECT;

@@ -1,0 +1,37 @@
+package io.phasegate.internal.protocol;
+
+import io.phasegate.protocol.FleetState;
+
+/**
+ * The gate of every change to what Phasegate's processes send, log or store, and to how a replica
+ * applies a command. Until {@code phasegate upgrade finalize}, a build must behave as the previous
+ * release does, so each such change gets a constant here and is guarded by {@link #isActive}. The
+ * changes of one release share its number. docs/upgrades.md has the rules.
+ */
+public enum ClusterVersion {
+  /** The formats with which the gate was introduced. */
+  INITIAL(1),
+
+  /** The coordinator logs a registration without the capabilities that a member already has. */
+  REGISTRATION_REFERENCES(2);
+
+  private final int number;
+
+  ClusterVersion(int number) {
+    this.number = number;
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  /**
+   * Returns whether every process that can still write in {@code state} has this change.
+   *
+   * @param state in a replica, its own fence or committed state, which is equal on all replicas at
+   *     each log index; in any other process, a state that it has adopted
+   */
+  public boolean isActive(FleetState state) {
+    return state.getClusterVersion() >= number;
+  }
+}

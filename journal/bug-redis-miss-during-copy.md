@@ -1,14 +1,0 @@
-# A Redis entry was a miss while a restarted server copied
-
-- **Found by** an independent tester (a model) of these fixes. Case: `redis-miss-during-copy`.
-- **Symptom.** The restarted server and one that had missed the write formed a majority for a miss, before the only holder
-  answered.
-- **Cause.** A copying server reported the keys that it had not yet copied as absent, and the repair skipped a key with an older
-  tombstone.
-- **Fix.** Once the copier has found a cache-only entry, the server refuses reads and reservations of absent keys, unless a peer
-  has failed or copies too. The repair replaces an older tombstone. Until the scan finds that first entry, the miss remains
-  possible.
-- **Cost.** Three more calls for each page of a copy. A paused peer during a copy delays calls for absent keys by up to 10 s.
-- **Test.** `RedisCacheTest.reportsNoMissForEntryThatItHasYetToCopy`, `repairsMissedEntryOverOlderTombstone`.
-- **Failed attempt.** The refusal outlasted the coordinator, so one more failed server stopped the cache
-  (`redis-copy-refuses-without-coordinator`). It now ends 10 s after the last page with a cache-only entry.

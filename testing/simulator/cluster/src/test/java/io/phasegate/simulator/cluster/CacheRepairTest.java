@@ -1,0 +1,115 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.cache.Cache;
+import io.phasegate.core.config.Address;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.EvictMembers;
+import io.phasegate.internal.protocol.Phase;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CacheRepairTest extends MoveFixture {
+  private final Cache<Payment> cache = new Worker<>(DUAL_BUILD).client.getCache(DUAL_BUILD);
+
+  CacheRepairTest() {
+    super(/* relayCount= */ 0);
+    simulation.awaitResult(cache.setAsync("key", PAYMENT)).getOrThrow();
+  }
+
+  @Test
+  void spareReplacesLostReplicaWhichStillBlocksSteps() {
+    loseMachine("cache-1");
+    simulation.runFor(REPAIR_DELAY.minusSeconds(10));
+    assertThat(getReplacedAddresses()).isEmpty();
+
+    waitForReplacements(1);
+
+    cluster.startChange(FORMAT, 2);
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.PENDING);
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setHost("cache-1")));
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    assertThat(getReplacedAddresses()).containsOnlyKeys("cache-1");
+  }
+
+  @Test
+  void entrySurvivesTheLossOfEveryInitialReplica() {
+    for (int number = 1; number <= 3; number++) {
+      loseMachine("cache-" + number);
+      evictNode("cache-" + number);
+      waitForReplacements(number);
+    }
+
+    checkEntry();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerSpareRestartsAsItsReplica(boolean stopsCoordinator) {
+    loseMachine("cache-1");
+    evictNode("cache-1");
+    waitForReplacements(1);
+    SimulatedNode spare =
+        cluster.getNode(Address.parse(getReplacedAddresses().get("cache-1")).host());
+
+    if (stopsCoordinator) {
+      cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    }
+    spare.restart();
+    waitUntil(spare::isReady);
+
+    loseMachine("cache-2");
+    checkEntry();
+  }
+
+  @Test
+  void newLeaderFinishesTheReplacementOfANodeThatHasReturned() {
+    isolateNode("cache-1");
+    evictNode("cache-1");
+    waitUntil(
+        () ->
+            cluster.getStatus().getPlacementsList().stream()
+                .anyMatch(store -> store.getMovesCount() > 0));
+    simulation.runFor(Duration.ofMillis(100));
+
+    cluster.getNode(cluster.getStatus().getLeaderNodeId()).restart();
+    simulation.getNetwork().healPartitions();
+    waitForReplacements(1);
+
+    loseMachine("cache-2");
+    checkEntry();
+  }
+
+  @Test
+  void replacesNothingInAGroupWithoutMajority() {
+    isolateNode("cache-1");
+    isolateNode("cache-2");
+    simulation.runFor(REPAIR_DELAY.plusMinutes(1));
+
+    assertThat(getReplacedAddresses()).isEmpty();
+    assertThat(cluster.getStatus().getPlacements(2).getWaitReasonsList())
+        .singleElement()
+        .asString()
+        .contains("2 of 6");
+  }
+
+  private void waitForReplacements(int count) {
+    waitUntil(() -> getReplacedAddresses().size() == count);
+    simulation.runFor(Duration.ofSeconds(2));
+    waitForMoves();
+  }
+
+  private Map<String, String> getReplacedAddresses() {
+    return cluster.getStatus().getCommittedState().getCacheReplicaMap().getReplacedAddressesMap();
+  }
+
+  private void checkEntry() {
+    assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).contains(PAYMENT);
+  }
+}

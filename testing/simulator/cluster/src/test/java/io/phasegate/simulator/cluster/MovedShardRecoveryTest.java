@@ -1,0 +1,142 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.protocol.ReplicaMove;
+import io.phasegate.internal.protocol.ShardPlacement;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.simulator.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Restores and empties disks after replicas have moved. */
+class MovedShardRecoveryTest extends MoveFixture {
+  private static final String[] INITIAL_IDS = {"table-1", "table-2", "table-3"};
+  private static final String[] ADDED_IDS = {"table-4", "table-5", "table-6"};
+
+  private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
+
+  MovedShardRecoveryTest() {
+    super(/* relayCount= */ 0);
+    writeBalances(worker, 100);
+  }
+
+  @Test
+  void restoredNodesKeepShardsThatHaveLeftAndReturned() {
+    Map<String, SimulatedDisk> images = createAllImages("table");
+    moveShards(INITIAL_IDS, ADDED_IDS);
+    moveShards(ADDED_IDS, INITIAL_IDS);
+
+    restoreImages(images);
+    simulation.runFor(Duration.ofSeconds(20));
+    sendFinishRestore();
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThatThrownBy(() -> writeBalances(worker, 200)).isInstanceOf(PhasegateException.class);
+    for (String nodeId : INITIAL_IDS) {
+      assertThat(cluster.getNode(nodeId).findUnreadyReason().orElseThrow())
+          .contains("keeps shards=[0, 1]", "together with the coordinator");
+      assertThat(getShard(nodeId, 0).getVersion()).isZero();
+    }
+  }
+
+  @Test
+  void oneOldDiskCatchesUpWithAReturnedShardWhileItsPeersRestart() {
+    SimulatedDisk image = createImage("table");
+    moveShards(INITIAL_IDS, ADDED_IDS);
+    moveShards(ADDED_IDS, INITIAL_IDS);
+    writeBalances(worker, 200);
+
+    cluster.getNode("table-1").restart();
+    cluster.getNode("table-2").restart();
+    cluster.getNode("table-3").restart(image);
+
+    waitUntil(
+        () -> getShard("table-3", 0).getVersion() > 0 && cluster.getNode("table-3").isReady());
+    checkBalances(worker, 200);
+  }
+
+  @Test
+  void refusesToTrustEmptyDrainedNodes() {
+    moveShards(INITIAL_IDS, ADDED_IDS);
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    List.of(ADDED_IDS).forEach(this::isolateNode);
+    List.of(INITIAL_IDS).forEach(nodeId -> cluster.getNode(nodeId).getProcess().kill());
+    List.of(INITIAL_IDS).forEach(nodeId -> cluster.getNode(nodeId).restart(new SimulatedDisk()));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    for (String nodeId : INITIAL_IDS) {
+      assertThatThrownBy(() -> trustDisk(nodeId, /* startsEmpty= */ false))
+          .hasMessageContainingAll("groups=[0, 1]", "addedNodes");
+    }
+
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getNode("table-1").findUnreadyReason().orElseThrow()).contains("a majority");
+  }
+
+  @Test
+  void storeWithoutAnyCopyStartsEmptyOnRequest() {
+    List.of(INITIAL_IDS).forEach(nodeId -> cluster.getNode(nodeId).restart(new SimulatedDisk()));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    List.of(INITIAL_IDS).forEach(nodeId -> trustDisk(nodeId, /* startsEmpty= */ true));
+
+    awaitRecovery();
+    writeBalances(worker, 200);
+    checkBalances(worker, 200);
+  }
+
+  @Test
+  void restoredCoordinatorUndoesNoFenceWhileItsTargetIsPartitioned() {
+    addNodes("table-4");
+    simulation.runUntil(() -> findFencedShard() >= 0, Duration.ofMinutes(1));
+    int shard = findFencedShard();
+    Map<String, SimulatedDisk> images = new TreeMap<>();
+    cluster
+        .getCoordinatorNodes()
+        .forEach(node -> images.put(node.getId(), node.getDisk().createImage()));
+    isolateNode("table-4");
+
+    restoreImages(images);
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(findFencedShard()).isEqualTo(shard);
+    assertThat(getTableStatus().getWaitReasonsList())
+        .anyMatch(reason -> reason.contains("evict --instance table-4"));
+    checkBalances(worker, 100);
+    cluster.getNode("table-4").getProcess().kill();
+    evictNode("table-4");
+    waitUntil(() -> findFencedShard() < 0);
+    checkBalances(worker, 100);
+  }
+
+  private int findFencedShard() {
+    return IntStream.range(0, cluster.getConfig().getStore(StoreKind.TABLE).shardCount())
+        .filter(
+            shard -> getShard("table-1", shard).getMove().getStage() == ReplicaMove.Stage.FENCING)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private ShardPlacement getShard(String nodeId, int shard) {
+    return cluster.getNode(nodeId).getPlacement().getShard(StoreKind.TABLE, shard);
+  }
+
+  private void moveShards(String[] sourceIds, String[] targetIds) {
+    addNodes(targetIds);
+    drainNodes(sourceIds);
+    waitForMoves();
+  }
+
+  private void restoreImages(Map<String, SimulatedDisk> images) {
+    images.keySet().forEach(nodeId -> cluster.getNode(nodeId).getProcess().kill());
+    markRestored(images);
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+  }
+}
