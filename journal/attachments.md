@@ -14,7 +14,7 @@ backfill raised the table's write p99 from 37 to 169 ms.
 | Shared files in which the leader chooses the offsets | Not built. A snapshot's copy of a file can lack the ranges that the follower's later entries name, so files would have to be merged |
 | **Each replica appends to its own files** | Chosen. Replicas already agree only on logical state. A follower rewrites an entry's locations before it appends it |
 
-[Replication](../docs/replication.md#attachments) describes the protocol. RocksDB keeps one 24-byte reference for each page, so reads, tombstones and the swap are unchanged.
+[Replication](../docs/internals/replication.md#attachments) describes the protocol. RocksDB keeps one 24-byte reference for each page, so reads, tombstones and the swap are unchanged.
 
 | Rule | Test |
 |---|---|

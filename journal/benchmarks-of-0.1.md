@@ -4,7 +4,7 @@ Every run behind the figures of that release, by commit and host. They used the 
 at dc71e2e, and converters that were declared lossless.
 
 The one-machine figures are from an otherwise idle virtual machine: 32 AMD EPYC cores, 125 GiB, one disk, OpenJDK 17 with
-[these options](../docs/jvm-options.md). Every store has three replicas, with fsync on. A synchronous 4 KiB write takes 0.13 ms, and a
+[these options](../docs/reference/sizing.md#jvm-options). Every store has three replicas, with fsync on. A synchronous 4 KiB write takes 0.13 ms, and a
 round trip between threads on two cores 50 us. The host has other tenants, whose load varies between runs.
 
 A range is over three runs with seeds 1 to 3. **A figure without a range is from one run.** `baseline` is a tag, and runs
@@ -36,7 +36,7 @@ same size, but a busier host, which at times supplies new memory at only 45 MB/s
 | Cost of the checks | 3% | At most 2.0% | Yes |
 | Longest request, node killed | Table and queue 1 s, cache 50 ms | 254 to 315 ms, 23 to 27 ms | Yes |
 | Longest request, node paused | The same | 520 to 590 ms, 28 to 37 ms | Yes |
-| [A table node](../docs/table.md#footprint) | 1 core, 2 GiB | Under 0.5 GiB at 1 and 10 million rows | Yes |
+| [A table node](../docs/testing/module-benchmarks.md#footprint) | 1 core, 2 GiB | Under 0.5 GiB at 1 and 10 million rows | Yes |
 | An idle client | 4 threads, 32 MiB | 3 threads, 21 MiB | Yes |
 
 ## Conversion under load
@@ -241,7 +241,7 @@ The fence, with 8 writers of single rows, at a load average of 73 to 105:
 
 ## Scaling
 
-One run each of `scenarios/hosts/scale-*.yaml`, with [relays](../docs/deployment.md#relays) and mutual TLS, on virtual machines with one
+One run each of `scenarios/hosts/scale-*.yaml`, with [relays](../docs/reference/relays.md) and mutual TLS, on virtual machines with one
 core and 4 GiB (coordinators: 2 to 8 cores) in three zones, with a round trip of 2 ms. **The network was tunnelled, which took a quarter
 or more of each busy core, and processors vary by a factor of two to three.** Records have a median of 140 bytes. Most of each latency is
 the relays' `batchInterval` of 20 ms (30 ms on 1,000 machines), so the p99 limit allows 20 to 40 ms more.

@@ -39,7 +39,7 @@ The machine had 32 cores and a load average of 110 to 220. A run used about 11 m
 | A restart rule that ignores one silent peer | 367 s | | Failed as it must: 26,348 violations of P2 and 50,088 of P5 |
 
 Both P8 reports were a `MessageSettledException` in a handler that had outlasted its visibility timeout. The Javadoc states
-that outcome; `docs/queue.md` did not, and now does. The recorder now counts it as a committed step, so every later read must
+that outcome; `docs/reference/queue.md` did not, and now does. The recorder now counts it as a committed step, so every later read must
 have its token.
 
 For three minutes of the first run, a table read took 2 s while a cache read took 0.13 s. No call timed out, and throughput
@@ -187,7 +187,7 @@ upgrade stops every process, so it never mixes builds.
 | The relayed peer check cuts all relays instead of one group (944fb0d) | As strict: one group is no longer a partition, and both hops are still asserted |
 | Four barrier tests with a hung operation now hold the switch (b48ac79) | Their assertions are unchanged. Three have a new variant with the overlap; the one that registers a new format has none |
 | P6's documented window | Weaker: a link that fails after its second check lets an expand and its switch complete. The checkers' windows are unchanged |
-| A cache write with an unknown outcome | Weaker: clocks now also order it against a later write that a replica answered late. `docs/cache.md` says so |
+| A cache write with an unknown outcome | Weaker: clocks now also order it against a later write that a replica answered late. `docs/reference/cache.md` says so |
 | `AdaptiveBudgetTest` | It follows the new controller, and no longer asserts that one slow window leaves the budget unchanged |
 | `BarrierBenchmark` stops at a session's switch, not at the step's completion | Its figures are not comparable with earlier ones |
 | `cache-peak` has no raised minimum budget, and larger heaps (ad4cfa0) | Easier, so its figures are not comparable either |
@@ -272,7 +272,7 @@ The reading of staging covered its rules, its proofs of zero, the seal, the swap
 A fifth model, which wrote none of the code, extended the audit and reviewed two commits. It then wrote the two fixes below, which nobody else has reviewed.
 
 The audit did stage and swap rows, but no replica was down during the swap, too few rows were overwritten for a refresh, and two replicas kept their own staged files.
-[The timeline](../docs/audit.md) now covers those, with 9,200 rows. A kill in the middle of staging was tried and dropped: despite the throttle, the first
+[The timeline](../docs/testing/audit.md) now covers those, with 9,200 rows. A kill in the middle of staging was tried and dropped: despite the throttle, the first
 `status` already showed 3,608 of 4,914 rows staged. `--upgrade-from` had also lost the path of 0.1.0's classes when the modules moved.
 
 The machine had 32 cores and a load average of about 60 to 85. Calls include refused ones.

@@ -3,7 +3,7 @@
 ## Problem
 
 The merge had 11 known issues and no statement against which a result was right or wrong. After [declared rules](declared-rules.md) were rejected,
-four laws took that role. They are in `docs/formats.md`, and `MergeLawsTest` checks them on random changes against an oracle that knows the rules. `PLAIN` converters
+four laws took that role. They are in `docs/reference/lossy-changes.md`, and `MergeLawsTest` checks them on random changes against an oracle that knows the rules. `PLAIN` converters
 copy and truncate. `HASH` converters are arbitrary pure functions, a quarter of them with three results, so coincidences are frequent.
 
 ## Law 4: search budgets

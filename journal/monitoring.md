@@ -27,7 +27,7 @@ One coordinator with TLS, serial collector, measured once when it became ready:
 Jetty takes its `SSLEngine` from `TlsCredentials`, so both ports have one policy. Certificates name a role, but HTTP
 clients verify a host name, so they now also name `localhost` and `127.0.0.1`. Naming the real hosts would require new
 certificates for every added machine, and the authority's key is discarded. Debian's Prometheus and curl both connect
-with the settings in `docs/monitoring.md`.
+with the settings in `docs/reference/monitoring.md`.
 
 ## What the page showed with 2,100 sessions
 

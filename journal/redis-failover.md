@@ -8,7 +8,7 @@ still answers, and the promoted replica can have missed an invalidation. With on
 ## Design
 
 The fleet state grants each group to one process and one replication ID. A client counts a reply only within 2 s of sending a call that a table shard accepted at its epoch.
-[docs/redis-failover.md](../docs/redis-failover.md) has the modes. The steps are those without confirmation, like `cache replace`. The control hash stores the grant where a fixed server stores its run ID, so the script's
+[docs/reference/redis-failover.md](../docs/reference/redis-failover.md) has the modes. The steps are those without confirmation, like `cache replace`. The control hash stores the grant where a fixed server stores its run ID, so the script's
 existing check of its owner is the check of the grant.
 
 | Option | Result |

@@ -16,7 +16,7 @@ contract to remove the residuals. A rollback converts every record again. None o
 ## Design
 
 Version groups already had what segments need: their own key prefix, exact counts, and a lookup over all groups of a format.
-[The table](../docs/table.md#staging) and [the backfill](../docs/backfill.md#staging) describe the result. Three properties carry the safety:
+[The table](../docs/internals/table.md#staging) and [the backfill](../docs/reference/backfill.md#staging) describe the result. Three properties carry the safety:
 
 - **Discarding is always safe.** The originals are intact until the swap, so any doubt about a copy is resolved by discarding it.
 - **The contract needs a real count of zero.** The proof that all records are staged only permits `MIGRATED` and the seal. If it is outdated, the contract waits.

@@ -57,7 +57,7 @@ therefore has a round with a delta, so that this code is loaded and compiled bef
 | Option | Reason |
 |---|---|
 | Accept a check of 900 ms for any stage shorter than that | 3.8 messages instead of 8.9, and half the CPU time. But a partition that begins while such a stage waits would not block it |
-| Count the check that travels with a round as its final one | It saves one round. But the evidence would be older than the last confirmation, which `docs/guarantees.md` excludes |
+| Count the check that travels with a round as its final one | It saves one round. But the evidence would be older than the last confirmation, which `docs/reference/guarantees.md` excludes |
 | Aggregation by followers or relays | The cost was rounds and feedback, and a paused aggregator withholds evidence |
 | Leases | A window of 1 s needs renewals at all times, which is the cost of a waiting step for ever |
 | One connection for the sessions of a JVM | A real process has one session |
@@ -85,7 +85,7 @@ one loop instead, of which handling the reports was only 21%. Each evaluation sc
 | Before, with a profiler in the leader and the applications | 1,551 to 2,986, median 2,017 | 13,981 | 70% |
 | After, with a profiler in the leader | 1,453 to 1,899, median 1,622 | 4,393 | 23% |
 
-A switch still takes six rounds, and `docs/guarantees.md` requires each: the proposal, the expand and the switch, and a later check before each of three decisions.
+A switch still takes six rounds, and `docs/reference/guarantees.md` requires each: the proposal, the expand and the switch, and a later check before each of three decisions.
 
 ## A saturated node
 

@@ -40,7 +40,7 @@ pinned seven to a core. **Each row is one run,** and adds to the one above. Time
 answers then keep the round within its age limit of 250 ms, and no node checks its links before a session has the expand. If the fence
 was held up, the sessions' answers have expired, and the round is repeated.
 
-The cost is in `docs/guarantees.md`. A link that fails after its second check, but before the expand completes, used to block the
+The cost is in `docs/reference/guarantees.md`. A link that fails after its second check, but before the expand completes, used to block the
 switch and no longer does. The rules for the age of a confirmation are unchanged.
 
 The command has a new number, because replaying an old log with the new rule could give a proposal another ID.

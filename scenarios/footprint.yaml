@@ -1,4 +1,4 @@
-# A change on table nodes with one core and 2 GiB. docs/table.md shows how to pin them.
+# A change on table nodes with one core and 2 GiB. docs/testing/module-benchmarks.md shows how to pin them.
 extends: [common/marketplace-cluster.yaml]
 
 jvmOptions: [-Xmx512m, -Xmn256m, -XX:+UseSerialGC]

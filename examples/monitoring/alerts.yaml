@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/monitoring.md lists the metrics and the scrape configuration.
+# Prometheus alert rules. docs/reference/monitoring.md lists the metrics and the scrape configuration.
 # Every coordinator exports the fleet's metrics, so those rules aggregate with max.
 groups:
   - name: phasegate-nodes

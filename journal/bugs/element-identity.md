@@ -6,4 +6,4 @@
 - **Why no fix is possible.** Correcting `lmap` to `lamp` gives the same bytes as removing one product and adding another, which must not get the note
   (`givesNoHiddenFieldToElementThatReplacesAnother`). Removing the first or the second of two equal elements also gives the same bytes. Any rule is wrong for one of each pair,
   and the present one never shows a note on another key. A refusal would fail every replacement of an element. Only an ID that both versions have tells them apart, and that is a list key.
-- **Tests.** `MergeLimitsTest.elementWhoseKeyIsCorrectedIsNew` and `matchesEqualElementsInOrder` check the results that `docs/formats.md` defines.
+- **Tests.** `MergeLimitsTest.elementWhoseKeyIsCorrectedIsNew` and `matchesEqualElementsInOrder` check the results that `docs/reference/lossy-changes.md` defines.

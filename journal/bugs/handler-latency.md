@@ -6,6 +6,6 @@ Found by independent testers (models), areas releases and operator's tools. Case
 
 **Cause and fix.** `ClientMetrics.measureLatency` passed the start time as the latency. It passes the elapsed time.
 
-**Cost.** The budget now yields to slow handlers, as docs/backfill.md says, which can slow a backfill. Whether this bug caused K24 is not established.
+**Cost.** The budget now yields to slow handlers, as docs/reference/backfill.md says, which can slow a backfill. Whether this bug caused K24 is not established.
 
 **Test.** `OperationRunnerTest.measuresElapsedTimeOfHandlerStep`.

@@ -23,9 +23,9 @@ hook:
   # The namespaces of the applications. Empty for that of the release.
   namespaces: []
 
-# Each `settings` is copied to that section of the cluster file (docs/configuration.md).
+# Each `settings` is copied to that section of the cluster file (docs/reference/configuration.md).
 # A store with nodeCount 0 is absent, unless its settings name an adapter.
-# The node counts are fixed after the installation. A store grows by its addedNodeCount (docs/kubernetes.md).
+# The node counts are fixed after the installation. A store grows by its addedNodeCount (docs/reference/kubernetes.md).
 # So is settings.shards. Its default of 10 for each table node and 5 for each queue node allows a fivefold growth.
 coordinator:
   nodeCount: 3

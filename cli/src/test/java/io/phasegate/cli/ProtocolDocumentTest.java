@@ -40,7 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Keeps the method table and the test vectors of docs/protocol.md equal to the implementation. */
+/** Compares the method table and the test vectors of docs/internals/protocol.md with the code. */
 class ProtocolDocumentTest {
   record UserV1(String name) {}
 
@@ -59,7 +59,7 @@ class ProtocolDocumentTest {
 
   @BeforeEach
   void readDocument() throws IOException {
-    document = Files.readString(Path.of("../docs/protocol.md"));
+    document = Files.readString(Path.of("../docs/internals/protocol.md"));
   }
 
   @Test

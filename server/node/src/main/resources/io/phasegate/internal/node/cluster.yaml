@@ -1,4 +1,4 @@
-# Three nodes of each kind on this machine. docs/configuration.md lists every setting.
+# Three nodes of each kind on this machine. docs/reference/configuration.md lists every setting.
 name: local
 dataDirectory: .phasegate
 # Required if an address is not loopback:
@@ -10,7 +10,7 @@ coordinator:
     - {id: coordinator-2, address: "127.0.0.1:7102", httpPort: 8102}
     - {id: coordinator-3, address: "127.0.0.1:7103", httpPort: 8103}
 
-# Shard counts are fixed. These let three nodes grow to fifteen (docs/placement.md).
+# Shard counts are fixed. These let three nodes grow to fifteen (docs/reference/placement.md).
 table:
   shards: 30
   nodes:
