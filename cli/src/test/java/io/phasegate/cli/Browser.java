@@ -2,7 +2,9 @@ package io.phasegate.cli;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.phasegate.harness.servers.FreePorts;
 import java.io.File;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -14,7 +16,7 @@ final class Browser {
   private Browser() {}
 
   /** Skips the test if the browser is absent, unless the variable CI is true. */
-  static ChromeDriver startHeadless() {
+  static ChromeDriver startHeadless() throws IOException {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findExecutable("chromium"))
@@ -35,6 +37,7 @@ final class Browser {
     return new ChromeDriver(
         new ChromeDriverService.Builder()
             .usingDriverExecutable(findExecutable("chromedriver"))
+            .usingPort(FreePorts.allocatePort())
             .withTimeout(TestCluster.TIMEOUT)
             .build(),
         options);

@@ -384,7 +384,6 @@ class ClusterIdentityTest {
     Path stagingDirectory = Files.createDirectory(directory.resolve("staging"));
     try (TestCluster staging = TestCluster.startReplicated(stagingDirectory)) {
       writeNote(staging, "staging");
-      waitUntilClusterIdIsStored(stagingDirectory);
     }
     try (TestCluster production = TestCluster.startReplicated(directory)) {
       writeNote(production, "production");
@@ -416,7 +415,6 @@ class ClusterIdentityTest {
     Path stagingDirectory = Files.createDirectory(directory.resolve("staging"));
     try (TestCluster staging = TestCluster.start(stagingDirectory)) {
       writeNote(staging, "staging");
-      waitUntilClusterIdIsStored(stagingDirectory);
     }
     try (TestCluster production = TestCluster.start(directory);
         Phasegate client = createBuilder().cluster(production.config).connect()) {
@@ -483,11 +481,6 @@ class ClusterIdentityTest {
     } finally {
       thread.setContextClassLoader(originalLoader);
     }
-  }
-
-  private static void waitUntilClusterIdIsStored(Path clusterDirectory) throws Exception {
-    Path identityFile = clusterDirectory.resolve("data/table-1/identity.json");
-    TestCluster.waitUntil(() -> !Files.readString(identityFile).contains("0".repeat(16)));
   }
 
   private static void assertClientRefused(Path clusterFile, String expectedSetting) {

@@ -1,7 +1,6 @@
 package io.phasegate.cli;
 
 import static io.phasegate.cli.PostgresCluster.executeSql;
-import static io.phasegate.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
@@ -121,11 +120,7 @@ class PostgresConnectionsTest {
       pool.setJdbcUrl(pooler.getUri());
       cluster.executeSql("CREATE TABLE notes (id integer)");
       try (Phasegate client = cluster.createBuilder("1").format(NOTE).dataSource(pool).connect()) {
-        waitUntil(
-            () ->
-                cluster
-                    .executeSql("SELECT 1 FROM phasegate.heartbeats WHERE heartbeat_count = 0")
-                    .isEmpty());
+        cluster.nodes.waitUntilStepsAreComplete();
         cluster.nodes.stopNode("coordinator-1");
         try (Connection connection = client.getDataSource().getConnection()) {
           connection.setAutoCommit(false);

@@ -279,11 +279,13 @@ class PostgresRecoveryTest {
       cluster.nodes.runSuccessfully("wait accounts --until migrated");
       revision = writeAndCacheRow(client, "kept");
     }
+    cluster.nodes.stopNodes();
     List<String> controlRows =
         cluster.executeSql("SELECT drained_fence FROM phasegate.control ORDER BY store");
-    cluster.nodes.stopNodes();
     new SystemDisk().deleteRecursively(cluster.nodes.config.dataDirectory());
-    try (TestCluster initialized = new TestCluster(cluster.nodes.clusterFile).startAllNodes()) {
+    try (TestCluster initialized = new TestCluster(cluster.nodes.clusterFile)) {
+      initialized.startNode("coordinator-1");
+      initialized.startNode("cache-1");
       TestCluster.waitUntil(
           () -> initialized.runSuccessfully("status").contains("the store belongs to clusterId="));
     }

@@ -87,9 +87,16 @@ class PrimaryKeyReleaseTest {
   }
 
   private static void assertUpdateInvalidates(
-      Phasegate client, long key, String oldStatus, String newStatus) throws SQLException {
-    assertThat(getCachedStatus(client, key, oldStatus)).isEqualTo(oldStatus);
-    assertThat(getCachedStatus(client, key, "a miss")).isEqualTo(oldStatus);
+      Phasegate client, long key, String oldStatus, String newStatus) throws Exception {
+    // A fill is asynchronous, and the cache may refuse it.
+    waitUntil(
+        () -> {
+          assertThat(getCachedStatus(client, key, oldStatus)).isEqualTo(oldStatus);
+          return client
+              .getSqlCache(WIDENED, ORDER, "order:")
+              .getIfPresent(Long.toString(key))
+              .equals(Optional.of(new Order(oldStatus)));
+        });
     try (Connection connection = client.getDataSource().getConnection()) {
       executeSql(
           connection,

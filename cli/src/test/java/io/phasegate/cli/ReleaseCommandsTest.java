@@ -87,6 +87,7 @@ class ReleaseCommandsTest {
             + Files.writeString(directory.resolve("new.json"), AdminJson.toJson(build).toString());
     cluster.runSuccessfully(command);
 
+    cluster.waitUntilStepsAreComplete();
     // The check cannot finish without the table.
     cluster.stopNode("table-1");
     try (Phasegate unused = cluster.connectClient("web", format)) {

@@ -122,6 +122,10 @@ class SqlFaultTest {
     for (String nodeId : List.of("cache-1", "coordinator-1", "cache-2")) {
       cluster.nodes.connectClient(nodeId, defineFormat("before-" + nodeId)).close();
       waitForProgress();
+      if (nodeId.equals("cache-2")) {
+        // Until the restarted replica has recovered, a second stop would leave no majority.
+        cluster.nodes.waitUntilReady("cache-1");
+      }
       cluster.nodes.stopNode(nodeId);
       waitForProgress();
       cluster.nodes.startNode(nodeId);

@@ -541,7 +541,7 @@ class SqlTableChangeTest {
     startCluster(1);
     applyBuild(ORIGINAL);
     new Build(ORIGINAL).close();
-    Path backup = createBackup();
+    Path backup = cluster.server.createBackup(directory);
     applyBuild(NewestBuild.PRODUCTS);
 
     try (Phasegate client = cluster.connectSqlBuild(NewestBuild.PRODUCTS)) {
@@ -568,7 +568,7 @@ class SqlTableChangeTest {
                   ORIGINAL.addVersion(
                       2, columns -> columns.addColumn("code", "integer", "title::integer"))));
       // Unlike a restart, this always starts a generation.
-      cluster.server.restoreBackup(createBackup());
+      cluster.server.restoreBackup(cluster.server.createBackup(directory));
 
       assertThat(
               executeUntilAccepted(
@@ -587,7 +587,7 @@ class SqlTableChangeTest {
     cluster.nodes.runSuccessfully("record-build " + cluster.writeManifest(RENAMED));
     cluster.nodes.runSuccessfully("start products --hold before-backfill");
     waitForColumns("id", "title", "price", "name");
-    Path backup = createBackup();
+    Path backup = cluster.server.createBackup(directory);
     cluster.nodes.runSuccessfully("promote products --hold before-backfill");
     applyBuild(RENAMED);
 
@@ -645,18 +645,6 @@ class SqlTableChangeTest {
     assertThat(runRefused("remove format products")).contains("table=products has rows");
     cluster.executeSql("DROP TABLE products");
     cluster.nodes.runSuccessfully("remove format products");
-  }
-
-  /** A backup from before the first heartbeat is restored only with accept_data_loss(). */
-  private Path createBackup() throws IOException {
-    await()
-        .atMost(TestCluster.TIMEOUT)
-        .until(
-            () ->
-                cluster.executeSql(
-                    "SELECT store FROM phasegate.heartbeats WHERE heartbeat_count = 0"),
-            List::isEmpty);
-    return cluster.server.createBackup(directory);
   }
 
   private static List<String> executeUntilAccepted(Phasegate client, String sql) {

@@ -1,7 +1,9 @@
 package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.config.ClusterConfig;
@@ -42,6 +44,7 @@ final class TestCluster implements AutoCloseable {
 
   private final SystemEnvironment environment = new SystemEnvironment();
   private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private boolean isNew;
 
   /** Writes a cluster file, to which {@code settings} are appended, and starts no node. */
   TestCluster(Path directory, int coordinatorCount, String settings) throws IOException {
@@ -69,6 +72,7 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path clusterFile) throws IOException {
     this.clusterFile = clusterFile;
     config = ClusterFile.load(clusterFile);
+    isNew = Files.notExists(config.dataDirectory());
     ClusterInitializer.initializeNodes(config, ClusterNode.listNodes(config));
   }
 
@@ -86,12 +90,46 @@ final class TestCluster implements AutoCloseable {
         .startAllNodes();
   }
 
+  /**
+   * Waits until the nodes are ready. A new cluster is ready before its nodes have its ID and its
+   * stores their first fence, so the first start also waits for those.
+   */
   TestCluster startAllNodes() throws InterruptedException {
     ClusterNode.listNodes(config).forEach(node -> startNode(node.getId()));
     for (Node node : nodes.values()) {
       node.waitUntilReady(reason -> {});
     }
+    if (isNew) {
+      isNew = false;
+      waitUntilStepsAreComplete();
+      waitUntilClusterIdIsStored();
+    }
     return this;
+  }
+
+  /** {@code connect} and most commands return before the step that they have committed ends. */
+  void waitUntilStepsAreComplete() {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              JsonNode status =
+                  runCommand("status --json").expectExitCode(ExitCode.SUCCESS).parseJson();
+              long epoch = status.at("/committedState/epoch").asLong();
+              return epoch > 0 && status.path("completedEpoch").asLong() == epoch;
+            });
+  }
+
+  private void waitUntilClusterIdIsStored() {
+    for (ClusterNode node : ClusterNode.listNodes(config)) {
+      if (node.kind().isDurable()) {
+        Path file = config.dataDirectory().resolve(node.getId()).resolve("identity.json");
+        await()
+            .pollDelay(Duration.ZERO)
+            .atMost(TIMEOUT)
+            .until(() -> !Files.readString(file).contains("0".repeat(16)));
+      }
+    }
   }
 
   void startNode(String nodeId) {

@@ -34,7 +34,8 @@ public final class PostgresExtension
         PostgresInstallation.findInstallation().isPresent() || "true".equals(System.getenv("CI")),
         PostgresInstallation.INSTALL_HINT);
     if (database == null) {
-      database = new TestDatabase(directory.get());
+      // Its snapshots and locks would meet another test in each run.
+      database = new TestDatabase(directory.get(), "autovacuum=off");
     }
     database.dropAllTables();
     table = (PostgresTable) database.openStore(StoreKind.TABLE);

@@ -83,7 +83,10 @@ public final class TestDatabase implements AutoCloseable {
     return values;
   }
 
+  /** A backend outlives its closed connection until its statement ends, and could deadlock. */
   void dropAllTables() throws SQLException {
+    executeSql(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()");
     executeSql("DROP SCHEMA IF EXISTS phasegate, public CASCADE; CREATE SCHEMA public");
   }
 
