@@ -3,6 +3,7 @@ package io.phasegate.internal.coordinator.backfill;
 import io.phasegate.internal.protocol.LatencyReport;
 import io.phasegate.protocol.StoreKind;
 import java.util.Locale;
+import java.util.OptionalDouble;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -12,7 +13,7 @@ import org.HdrHistogram.Histogram;
  */
 final class LatencySignal implements Signal {
   private static final double MARGIN_RATIO = 0.2;
-  private static final double MIN_MARGIN_MICROS = 1000;
+  static final double MIN_MARGIN_MICROS = 1000;
 
   /** The most by which p99 is assumed to rise for each microsecond of p90. */
   private static final double MAX_TAIL_GAIN = 2;
@@ -59,6 +60,7 @@ final class LatencySignal implements Signal {
   private final Samples running = new Samples();
   private final Samples stopped = new Samples();
   private final QuietLatency quiet = new QuietLatency();
+  private double minMarginMicros = MIN_MARGIN_MICROS;
   private long latestP99Micros;
   private long latestP90Micros;
   private int emptyWindowCount;
@@ -102,6 +104,18 @@ final class LatencySignal implements Signal {
     return hasTraffic()
         ? Math.min(getMaxUsageOfP90(), getMaxUsageOfTail())
         : Double.POSITIVE_INFINITY;
+  }
+
+  @Override
+  public void setClientMargin(double marginMicros) {
+    minMarginMicros = marginMicros;
+  }
+
+  /** Returns the rise of the quiet p99 that the limit permits. */
+  OptionalDouble findQuietMarginMicros() {
+    return quiet.isKnown()
+        ? OptionalDouble.of(computeMarginMicros(quiet.getP99Micros()))
+        : OptionalDouble.empty();
   }
 
   /** Returns the batches above the common level at which {@code store} is certainly harmless. */
@@ -279,7 +293,7 @@ final class LatencySignal implements Signal {
     return quiet.getP99Micros() + computeMarginMicros(quiet.getP99Micros());
   }
 
-  private static double computeMarginMicros(double p99Micros) {
-    return Math.max(MIN_MARGIN_MICROS, MARGIN_RATIO * p99Micros);
+  private double computeMarginMicros(double p99Micros) {
+    return Math.max(minMarginMicros, MARGIN_RATIO * p99Micros);
   }
 }

@@ -14,6 +14,10 @@ final class RunQueueSignal implements Signal {
   private static final double NEGLIGIBLE_WAIT_RATIO = 0.1;
 
   private static final double PERMITTED_FACTOR = 3;
+
+  /** The largest margin of the clients for which {@link #PERMITTED_FACTOR} was measured. */
+  private static final double REFERENCE_MARGIN_MICROS = 3000;
+
   private static final double STANDARD_ERROR_COUNT = 2;
 
   /** The wait of threads that hardly run is noise. */
@@ -61,6 +65,13 @@ final class RunQueueSignal implements Signal {
       }
     }
     slots.clear();
+  }
+
+  @Override
+  public void setClientMargin(double marginMicros) {
+    logWait.setPermittedRise(
+        StrictMath.log(
+            1 + (PERMITTED_FACTOR - 1) * Math.max(1, marginMicros / REFERENCE_MARGIN_MICROS)));
   }
 
   @Override

@@ -11,6 +11,12 @@ interface Signal {
   /** Describes the latest measurement, for an operator. */
   String describeMeasurement();
 
+  /**
+   * Tells a node's signal the smallest rise of p99 that the limit permits to any operation type of
+   * the clients.
+   */
+  default void setClientMargin(double marginMicros) {}
+
   /** Discards what earlier work has shown of its harm. */
   void forgetHarm();
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Runs a budget against shards that use all of it, in steps of 50 ms. */
 final class BudgetModel {
@@ -33,7 +34,11 @@ final class BudgetModel {
   }
 
   BudgetModel(double minConcurrency) {
-    budget = new AdaptiveBudget(shard -> List.of(shard.getName()), minConcurrency, 0);
+    this(minConcurrency, shard -> List.of(shard.getName()));
+  }
+
+  BudgetModel(double minConcurrency, Function<ShardId, List<String>> nodeIdsOfShard) {
+    budget = new AdaptiveBudget(nodeIdsOfShard, minConcurrency, 0);
   }
 
   long getStepCount() {
