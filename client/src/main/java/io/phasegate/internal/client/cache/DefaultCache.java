@@ -8,6 +8,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.internal.client.operation.Attempt;
 import io.phasegate.internal.client.operation.BlockingCalls;
 import io.phasegate.internal.client.operation.Destination;
+import io.phasegate.internal.client.operation.Operation;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.operation.OperationType;
 import io.phasegate.internal.client.operation.PendingRead;
@@ -60,8 +61,9 @@ public final class DefaultCache<T> extends Cache<T> {
   private PendingRead<ReadResult<T>> startRead(String key) {
     NonPrimaryReads.recordRead();
     return new PendingRead<>(
-        runner.runWithRetries(
-            Destination.forKey(OperationType.CACHE_READ, format, key, quorum.getGroupCount()),
+        runWithRetries(
+            OperationType.CACHE_READ,
+            key,
             attempt -> readEntry(attempt, key),
             error -> () -> ReadResult.fromError(error)),
         ReadResult::fromError);
@@ -110,8 +112,9 @@ public final class DefaultCache<T> extends Cache<T> {
 
   private CompletableFuture<WriteResult> deleteEntry(String key) {
     WriteProgress progress = new WriteProgress();
-    return runner.runWithRetries(
-        Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
+    return runWithRetries(
+        OperationType.CACHE_WRITE,
+        key,
         attempt -> quorum.deleteEntry(attempt, progress, format, key),
         WriteResult::fromError);
   }
@@ -147,13 +150,21 @@ public final class DefaultCache<T> extends Cache<T> {
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {
     ValueSnapshot<T> snapshot = ValueSnapshot.capture(format, value, runner.getState());
     WriteProgress progress = new WriteProgress();
-    return runner.runWithRetries(
-        Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
+    return runWithRetries(
+        OperationType.CACHE_WRITE,
+        key,
         attempt -> {
           checkCacheOnly(key);
           return quorum.writeEntry(attempt, progress, format, key, snapshot, ttlMillis);
         },
         WriteResult::fromError);
+  }
+
+  private <R> CompletableFuture<R> runWithRetries(
+      OperationType type, String key, Operation<R> operation, Function<Throwable, R> errorMapper) {
+    Destination destination = Destination.forKey(type, format, key, quorum.getGroupCount());
+    return runner.runWithRetries(
+        destination, quorum.getAnswerNanos(destination.shard()), operation, errorMapper);
   }
 
   /** The binding of another build must not break this one. */

@@ -73,6 +73,10 @@ final class ReplicaLink {
     return liveness.hasAnsweredRecently(environment.getMonotonicNanos());
   }
 
+  long getAnswerNanos() {
+    return liveness.getAnswerNanos();
+  }
+
   FillToken getLatestToken() {
     return latestToken;
   }

@@ -13,9 +13,11 @@ final class ReplicaLiveness {
   private boolean awaitingAnswer;
   private long lostAtNanos;
   private long responsiveUntilNanos;
+  private long answerNanos;
 
   ReplicaLiveness(long nowNanos) {
     responsiveUntilNanos = nowNanos;
+    answerNanos = nowNanos;
   }
 
   /** Returns whether a running replica can fail with {@code code} and answer a retry. */
@@ -32,6 +34,7 @@ final class ReplicaLiveness {
 
   synchronized void recordAnswer(long nowNanos) {
     awaitingAnswer = false;
+    answerNanos = nowNanos;
     responsiveUntilNanos = nowNanos + MAX_SILENCE_NANOS;
   }
 
@@ -48,6 +51,11 @@ final class ReplicaLiveness {
   /** Returns whether the replica is unavailable, or has left requests unanswered for too long. */
   synchronized boolean isLost(long nowNanos) {
     return awaitingAnswer && nowNanos - lostAtNanos >= 0;
+  }
+
+  /** Returns the time of the latest answer, or of this object's creation. */
+  synchronized long getAnswerNanos() {
+    return answerNanos;
   }
 
   synchronized boolean hasAnsweredRecently(long nowNanos) {

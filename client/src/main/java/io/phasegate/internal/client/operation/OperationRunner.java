@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -91,10 +92,16 @@ public final class OperationRunner {
   /**
    * Like {@link #run(Destination, Operation, Function)}, and also repeats {@code operation} while
    * its store is unavailable.
+   *
+   * @param answerNanos see {@link RetryPolicy#trackAnswers}
    */
   public <R> CompletableFuture<R> runWithRetries(
-      Destination destination, Operation<R> operation, Function<Throwable, R> errorMapper) {
+      Destination destination,
+      LongSupplier answerNanos,
+      Operation<R> operation,
+      Function<Throwable, R> errorMapper) {
     Execution<R> execution = new Execution<>(operation, Unavailability.RETRIED);
+    execution.retryPolicy.trackAnswers(answerNanos);
     execution.mapErrors(errorMapper);
     return execution.startInForeground(destination);
   }

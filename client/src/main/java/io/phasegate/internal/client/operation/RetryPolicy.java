@@ -7,7 +7,9 @@ import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether and when one operation is repeated: after a fence refusal, after a conflict with
@@ -38,6 +40,7 @@ public final class RetryPolicy {
   private int fenceRefusalCount;
   private int conflictCount;
   private long maxAddedBackoffNanos = Long.MAX_VALUE;
+  private @Nullable LongSupplier answerNanos;
 
   /** Creates a policy whose timeout starts now. */
   public RetryPolicy(Environment environment) {
@@ -52,6 +55,17 @@ public final class RetryPolicy {
   /** Limits the backoff while a cache is unavailable. */
   public RetryPolicy limitBackoff(Duration maxBackoff) {
     maxAddedBackoffNanos = maxBackoff.minus(MIN_UNAVAILABILITY_BACKOFF).toNanos();
+    return this;
+  }
+
+  /**
+   * Lets a TIMEOUT be retried for as long as the replicas answer other requests, because its cause
+   * is then a slow process or network, and no outage.
+   *
+   * @param answerNanos returns the latest time since which every replica has answered
+   */
+  public RetryPolicy trackAnswers(LongSupplier answerNanos) {
+    this.answerNanos = answerNanos;
     return this;
   }
 
@@ -97,10 +111,20 @@ public final class RetryPolicy {
   Optional<Duration> findBackoff(PhasegateException failure) {
     long elapsedNanos = environment.getMonotonicNanos() - startNanos;
     // OVERLOADED too: a replica also sheds the backlog of a switch, which must cause no error (P8).
-    return failure.isRetryable() && elapsedNanos < UNAVAILABILITY_TIMEOUT.toNanos()
+    return failure.isRetryable()
+            && (elapsedNanos < UNAVAILABILITY_TIMEOUT.toNanos()
+                || (failure.getCode() == ErrorCode.TIMEOUT
+                    && elapsedNanos < Deadline.OPERATION_TIMEOUT.toNanos()
+                    && hasRecentAnswers()))
         ? Optional.of(
             MIN_UNAVAILABILITY_BACKOFF.plusNanos(
                 Math.min(maxAddedBackoffNanos, elapsedNanos / UNAVAILABILITY_BACKOFF_DIVISOR)))
         : Optional.empty();
+  }
+
+  private boolean hasRecentAnswers() {
+    return answerNanos != null
+        && environment.getMonotonicNanos() - answerNanos.getAsLong()
+            < UNAVAILABILITY_TIMEOUT.toNanos();
   }
 }

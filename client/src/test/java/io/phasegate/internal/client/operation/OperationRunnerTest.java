@@ -169,6 +169,7 @@ class OperationRunnerTest {
     CompletableFuture<Long> result =
         runner.runWithRetries(
             DESTINATION,
+            simulation::getNowNanos,
             attempt ->
                 attempt.header().getEpoch() == 0
                     ? CompletableFuture.failedFuture(
@@ -189,6 +190,7 @@ class OperationRunnerTest {
     CompletableFuture<WriteResult> result =
         runner.runWithRetries(
             DESTINATION,
+            simulation::getNowNanos,
             attempt ->
                 CompletableFuture.failedFuture(
                     attemptCount.getAndIncrement() == 0 ? refusal.withUnknownOutcome() : refusal),

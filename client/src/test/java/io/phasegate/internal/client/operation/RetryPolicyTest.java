@@ -28,4 +28,30 @@ class RetryPolicyTest {
     simulation.runFor(Duration.ofSeconds(3));
     assertThatThrownBy(() -> policy.retryOrThrow(refusal, operation)).isSameAs(refusal);
   }
+
+  @Test
+  void retriesTimeoutUntilReplicasAreSilentForFifteenSeconds() {
+    Simulation simulation = new Simulation(1);
+    RetryPolicy policy =
+        new RetryPolicy(simulation.startProcess("web"))
+            .trackAnswers(() -> Duration.ofSeconds(10).toNanos());
+
+    simulation.runFor(Duration.ofSeconds(24));
+    assertThat(policy.findBackoff(new PhasegateException(ErrorCode.TIMEOUT, "late"))).isPresent();
+    assertThat(policy.findBackoff(new PhasegateException(ErrorCode.OVERLOADED, "shed"))).isEmpty();
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(policy.findBackoff(new PhasegateException(ErrorCode.TIMEOUT, "late"))).isEmpty();
+  }
+
+  @Test
+  void endsRetriesAtOperationTimeoutAlthoughReplicasAnswer() {
+    Simulation simulation = new Simulation(1);
+    RetryPolicy policy =
+        new RetryPolicy(simulation.startProcess("web")).trackAnswers(simulation::getNowNanos);
+
+    simulation.runFor(Deadline.OPERATION_TIMEOUT);
+
+    assertThat(policy.findBackoff(new PhasegateException(ErrorCode.TIMEOUT, "late"))).isEmpty();
+  }
 }
