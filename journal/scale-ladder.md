@@ -164,3 +164,10 @@ Two further changes were measured together. A probe starts 90 ms after a check, 
 - Asking an unused alternate would have undone a safeguard, which `oneLateLinkCheckCallsNoAlternateRelay` showed: one slow node makes every process do a handshake.
 - The 5,791 ms had a Fence stage of 2,289 ms after a Confirm stage of 2,005. The 4,708 ms had one of 1,838 ms in which no link was awaited, so the likely cause is a paused leader of a shard.
   Two whole pauses leave 1 s for three checks and the adoption.
+
+## The questions for the second runs
+
+The controller has changed since, and has run on one machine only. So `twelfth-scale` comes first again.
+
+1. On 27 machines: does the timeline still pass? Which signals limit the budget in the rollout and in the conversion's first minute, and does the rate reach a twelfth of 7 million rows/s?
+2. On 250 machines, only if that run has no error: does the full size pass? Do the last 2% of the rows take under a tenth of the time, and does the default budget reach 7 million rows/s within the p99 limit?
