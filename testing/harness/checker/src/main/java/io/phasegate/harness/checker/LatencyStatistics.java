@@ -102,6 +102,7 @@ final class LatencyStatistics {
             entry ->
                 convertToFaultLatency(
                     summarizeSeries(entry.getKey(), entry.getValue(), PhaseWindows.BASELINE)))
+        .sorted(Comparator.comparing(Report.FaultLatency::operation))
         .toList();
   }
 

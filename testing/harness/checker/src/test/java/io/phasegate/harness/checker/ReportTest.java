@@ -3,6 +3,7 @@ package io.phasegate.harness.checker;
 import static io.phasegate.harness.history.Operation.CACHED_READ;
 import static io.phasegate.harness.history.Operation.CONVERT;
 import static io.phasegate.harness.history.Operation.STAGE;
+import static io.phasegate.harness.history.Operation.TABLE_READ;
 import static io.phasegate.harness.history.WriteIds.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -121,6 +122,18 @@ class ReportTest extends CheckerTestBase {
         .extracting(Report.FaultLatency::operationCount)
         .containsExactly(40L);
     assertThat(report.describeExceededFaultLatencies()).hasSize(expectedFailureCount);
+  }
+
+  @Test
+  void ordersFaultLatenciesByOperation() throws IOException {
+    newProcess.recordSuccess(TABLE_READ, ABSENT, 26_000, 26_001).setScheduledMicros(26_000_000);
+    newProcess.recordSuccess(CACHED_READ, ABSENT, 27_000, 27_001).setScheduledMicros(27_000_000);
+    run.logFaultStart(Event.FaultKind.KILL, "table-1", 21_000);
+    run.logRepair("table-1", 30_000, 5_000, 1);
+
+    assertThat(run.createReport().faultLatencies())
+        .extracting(Report.FaultLatency::operation)
+        .containsExactly("CACHED_READ", "TABLE_READ");
   }
 
   @Test
