@@ -45,6 +45,29 @@ The lead was real, by this argument; no run has shown the loss itself.
 Waiting for the target before every undo would stop a group whenever a target dies. Reissuing `FENCING` first needs both other holders, whose failure is the usual reason for an undo.
 So the coordinator stores the first version after its recovery, and only an older unfinished move waits for a report or an eviction of each of its nodes.
 
+### When only a log has it
+
+That rule still lost writes, which `MovedShardRecoveryTest.restoredCoordinatorKeepsReassignmentThatOnlyALogHas` showed in all four of its cases.
+The target passes `JOINING` to one holder's log, commits with it, and is evicted or emptied. No map has the reassignment, so the coordinator undid the fence, and the source and the other holder served without those writes.
+
+| Change | Cases that still lose writes |
+|---|---|
+| None | 4 |
+| A node's report also has each entry that its replica has from a peer, and the coordinator adopts it like one of a map | 2: the holder had reported before it learned the entry, and was then silent |
+| Also, a report counts only if it was requested after the latest return or eviction of each node of the move | 0 |
+
+| Option | Why not |
+|---|---|
+| Create no version while a replica reports a higher one | Safe, but the coordinator never learns the entry, so the lost target is never repaired |
+| The node stores such entries in its own map | A source would delete its files on a peer's word |
+| Reissue `FENCING`, and undo it after a commit under it | Only the target reports that commit |
+
+The report's field existed, and an earlier coordinator adopts its entries too, so this needs no cluster version. The source of a `JOINING` entry is not in the log, and is taken from the node's older entry.
+
+**Not covered.** If the target and that holder both lose their disks, a majority is lost and nothing records the reassignment, so the shard continues without `trust-disk`.
+And coordinators that are restored from unmarked volume snapshots, with no lost epoch, begin no recovery and so await no node. Awaiting them after every restart
+would stop a fenced group until a dead target is evicted. Neither case was run.
+
 ## Advice
 
 A replica that waited for a peer always named `trust-disk`, also if the peer ran with another release or authority. Failures that only a running process can cause now replace that advice by their reason.

@@ -56,7 +56,7 @@ None was run.
 None was run.
 
 - Moves: most combinations of stage, role and fault on real processes (two runs had 21 faults), `trust-disk` on moved shards, large snapshots, five replicas, full disks, a spare that is killed during its replacement, P6 while a partitioned node is drained,
-  and data of 0.1.0 or 0.2.0. A restored coordinator can still undo a reassignment that only replicas' logs have, if each node that had it in its map is evicted or emptied.
+  and data of 0.1.0 or 0.2.0.
 - Cache: a combined set skips the erasures of the set that it replaces. A refused set whose announcement a minority's entry already includes. A sequencer that is displaced from its slots, `cache replace` during a range, and relays.
 - PostgreSQL: a repeated message ID while only the queue has resumed after a failover. Restores, and a built-in table with a PostgreSQL queue.
 - Barrier: partitions within a step, spaced link checks in a large fleet, and P7 on real processes.
@@ -66,7 +66,8 @@ None was run.
 Six checked histories of upgrades, and of moves with a fault in every stage, had 1.2 million operations and no violation. None of these leads was run.
 
 - Upgrades: a gated PostgreSQL migration under load, since version 2 has none. Partial restores across a finalization. `evict` or a finalization while a spare and a returned node share an ID.
-- Moves: reuse of a drained node's address, and completely full disks. **A possible loss:** a restored coordinator can undo a reassignment that only the replicas' logs know, if every node that stored it is evicted or emptied.
+- Moves: reuse of a drained node's address, and completely full disks. **A possible loss:** coordinators that are restored from unmarked volume snapshots, with no lost epoch, see only a restart.
+  They can undo a reassignment that only a move's target and one holder know, if both are partitioned from every other node; see [moved-shard-recovery.md](moved-shard-recovery.md).
 - Certificates: Helm, and a rotation at different times on each machine.
 - A flood of 200 kB reads is probably admitted by the size of its requests, and refused only after each response is encoded. It was seen at a load average of 150 to 230, where small reads and writes did no harm.
 - Cache: evicted contended keys, and shared writer versions on Redis.

@@ -3,6 +3,7 @@ package io.phasegate.internal.consensus;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.internal.consensus.protocol.GroupPlacement;
 import io.phasegate.internal.protocol.LeaderProbeResponse;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.protocol.ErrorCode;
@@ -149,6 +150,11 @@ final class GroupHandle<R> implements RaftGroup<R> {
   @Override
   public ReplicaProgress getProgress() {
     return replica.getProgress();
+  }
+
+  @Override
+  public GroupPlacement getPlacement() {
+    return group.getMembers().getPlacement();
   }
 
   /** Responds after the reads that arrived earlier, and only as the leader. */

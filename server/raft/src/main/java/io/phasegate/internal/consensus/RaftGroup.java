@@ -2,6 +2,7 @@ package io.phasegate.internal.consensus;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.internal.consensus.protocol.GroupPlacement;
 import io.phasegate.internal.rpc.Priority;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -87,4 +88,7 @@ public interface RaftGroup<R> {
 
   /** Returns how far this replica is in its placement. */
   ReplicaProgress getProgress();
+
+  /** Returns the placement that this replica acts on. A peer may have passed it a newer one. */
+  GroupPlacement getPlacement();
 }

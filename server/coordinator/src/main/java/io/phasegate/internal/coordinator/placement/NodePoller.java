@@ -22,7 +22,10 @@ final class NodePoller {
   private NodeConfig node;
   private NodeReport report = NodeReport.getDefaultInstance();
   private long reportNanos;
+  private long requestNanos;
   private long returnNanos;
+  private long transitionNanos;
+  private boolean wasTerminated;
   private boolean isResponsive;
   private boolean isCalling;
   private boolean isStopped;
@@ -43,6 +46,7 @@ final class NodePoller {
     this.node = node;
     this.changeListener = changeListener;
     reportNanos = term.getNowNanos();
+    transitionNanos = reportNanos;
   }
 
   void pollRepeatedly() {
@@ -66,13 +70,14 @@ final class NodePoller {
       return;
     }
     isCalling = true;
+    long startNanos = term.getNowNanos();
     caller
         .apply(node, report)
         .whenCompleteAsync(
-            (response, error) -> recordResponse(error == null ? response : null), term);
+            (response, error) -> recordResponse(error == null ? response : null, startNanos), term);
   }
 
-  private void recordResponse(@Nullable NodeReport response) {
+  private void recordResponse(@Nullable NodeReport response, long startNanos) {
     isCalling = false;
     boolean wasResponsive = isResponsive;
     List<ReplicaStatus> earlierStates = listStates(report);
@@ -80,7 +85,9 @@ final class NodePoller {
     if (response != null && response.getNodeId().equals(node.id())) {
       if (!wasResponsive || response.getRevision() < report.getRevision()) {
         returnNanos = term.getNowNanos();
+        transitionNanos = returnNanos;
       }
+      requestNanos = startNanos;
       report = response;
       reportNanos = term.getNowNanos();
       isResponsive = true;
@@ -105,6 +112,10 @@ final class NodePoller {
     PlacementRegistry placement = term.getState().getPlacement();
     Duration silence = Duration.ofNanos(term.getNowNanos() - reportNanos);
     boolean isTerminated = !isResponsive && placement.isTerminated(node.id());
+    if (isTerminated && !wasTerminated) {
+      transitionNanos = term.getNowNanos();
+    }
+    wasTerminated = isTerminated;
     Duration maxSilence = isTerminated ? INTERVAL.plus(CALL_TIMEOUT) : repairDelay;
     return new ObservedNode(
         node,
@@ -113,6 +124,8 @@ final class NodePoller {
         silence,
         isResponsive,
         /* isLost= */ !isResponsive && silence.compareTo(maxSilence) >= 0,
-        isTerminated);
+        isTerminated,
+        requestNanos,
+        transitionNanos);
   }
 }

@@ -15,6 +15,8 @@ import java.util.Optional;
  * @param isResponsive whether the latest poll has succeeded, and is recent
  * @param isLost whether its replicas are due for repair
  * @param isTerminated whether an operator has evicted it
+ * @param requestNanos the time at which the leader requested {@code report}
+ * @param transitionNanos the time at which the leader saw its latest return or eviction
  */
 record ObservedNode(
     NodeConfig config,
@@ -23,7 +25,9 @@ record ObservedNode(
     Duration silence,
     boolean isResponsive,
     boolean isLost,
-    boolean isTerminated) {
+    boolean isTerminated,
+    long requestNanos,
+    long transitionNanos) {
   private static final long MAX_RESERVED_BYTES = 1L << 30;
 
   String getId() {
@@ -32,6 +36,11 @@ record ObservedNode(
 
   boolean hasReported() {
     return !report.getNodeId().isEmpty();
+  }
+
+  /** Returns whether its report has everything that an ended process of {@code other} sent it. */
+  boolean hasReportedAfterTransitionOf(ObservedNode other) {
+    return hasReported() && requestNanos - other.transitionNanos >= 0;
   }
 
   boolean acceptsReplicas() {

@@ -62,7 +62,9 @@ record StoreView(
 
   /**
    * Returns the nodes that may know a lost reassignment of {@code shard}. One is enough to spread
-   * it, and its quorums need not intersect those of an entry that undoes the move.
+   * it, and its quorums need not intersect those of an entry that undoes the move. A node may have
+   * passed it on just before it was evicted or emptied, so earlier reports of the others do not
+   * count.
    */
   List<String> listAwaitedNodeIds(ShardPlacement shard) {
     if (!shard.hasMove()
@@ -70,12 +72,12 @@ record StoreView(
         || shard.getVersion() >= recoveryVersion) {
       return List.of();
     }
-    return Placement.listNodeIds(shard).stream()
-        .filter(
-            id ->
-                findNode(id)
-                    .filter(node -> !node.hasReported() && !node.isTerminated())
-                    .isPresent())
+    List<ObservedNode> involvedNodes =
+        Placement.listNodeIds(shard).stream().flatMap(id -> findNode(id).stream()).toList();
+    return involvedNodes.stream()
+        .filter(node -> !node.isTerminated())
+        .filter(node -> !involvedNodes.stream().allMatch(node::hasReportedAfterTransitionOf))
+        .map(ObservedNode::getId)
         .toList();
   }
 

@@ -122,7 +122,9 @@ class MoveRulesTest {
                     Duration.ZERO,
                     true,
                     false,
-                    node.isTerminated()));
+                    node.isTerminated(),
+                    node.requestNanos(),
+                    node.transitionNanos()));
   }
 
   private void setMove(int slot, ReplicaMove.Stage stage) {

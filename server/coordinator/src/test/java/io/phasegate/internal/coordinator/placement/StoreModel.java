@@ -79,7 +79,9 @@ final class StoreModel {
                     Duration.ofSeconds(silentIds.contains(id) ? 5 : 0),
                     !silentIds.contains(id),
                     lostIds.contains(id),
-                    terminatedIds.contains(id))));
+                    terminatedIds.contains(id),
+                    /* requestNanos= */ 0,
+                    /* transitionNanos= */ 0)));
     return new StoreView(List.copyOf(shards), observed, recoveryVersion);
   }
 

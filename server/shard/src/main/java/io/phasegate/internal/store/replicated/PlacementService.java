@@ -234,8 +234,18 @@ final class PlacementService implements AutoCloseable {
             .setRevision(placement.getRevision())
             .setFreeBytes(disk.getUsableBytes(context.getDataDirectory()))
             .setTotalBytes(disk.getTotalBytes(context.getDataDirectory()));
+    // A restored coordinator must not undo an entry that only the replicas' logs still have.
+    PlacementMap.Builder loggedEntries = PlacementMap.newBuilder();
+    new TreeMap<>(replicas.getReplicas())
+        .forEach(
+            (shard, replica) ->
+                storedPlacement
+                    .findNewerEntry(shard, replica.group().getPlacement())
+                    .ifPresent(loggedEntries::addShards));
     if (placement.getRevision() != knownRevision) {
-      report.setMap(placement.toMap());
+      report.setMap(placement.merge(loggedEntries.build()).toMap());
+    } else if (loggedEntries.getShardsCount() > 0) {
+      report.setMap(loggedEntries);
     }
     long nowNanos = context.environment().getMonotonicNanos();
     if (nowNanos - sizeExpiryNanos >= 0) {

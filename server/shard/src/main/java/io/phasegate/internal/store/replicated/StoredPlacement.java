@@ -15,7 +15,9 @@ import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -69,6 +71,47 @@ public final class StoredPlacement {
     groupPlacements = mergedGroups;
     knownPlacement.merge(map);
     return true;
+  }
+
+  /** Returns the entry that {@code group} was converted from, if the stored one is older. */
+  Optional<ShardPlacement> findNewerEntry(int shard, GroupPlacement group) {
+    ShardPlacement stored = placement.getShard(kind, shard);
+    if (group.getVersion() <= stored.getVersion()) {
+      return Optional.empty();
+    }
+    ShardPlacement.Builder entry =
+        stored.toBuilder().setVersion(group.getVersion()).clearSlots().clearMove();
+    for (GroupPlacement.Assignment holder : group.getSlotsList()) {
+      entry.addSlotsBuilder().setNodeId(holder.getNodeId()).setAssignmentId(holder.getId());
+    }
+    if (group.hasTarget()) {
+      int slot = group.getMovingSlot();
+      entry.setMove(
+          createMove(slot, entry.getSlots(slot), group.getTarget())
+              .setStage(
+                  group.getSourceFenced() ? ReplicaMove.Stage.FENCING : ReplicaMove.Stage.COPYING));
+    } else if (group.getJoinToken() != 0) {
+      // The group's placement no longer names the source, and the target has the latest assignment.
+      int slot =
+          IntStream.range(0, group.getSlotsCount())
+              .boxed()
+              .max(Comparator.comparingLong(index -> group.getSlots(index).getId()))
+              .orElseThrow();
+      entry.setMove(
+          createMove(slot, stored.getSlots(slot), group.getSlots(slot))
+              .setStage(ReplicaMove.Stage.JOINING)
+              .setJoinToken(group.getJoinToken()));
+    }
+    return Optional.of(entry.build());
+  }
+
+  private static ReplicaMove.Builder createMove(
+      int slot, ShardPlacement.Slot source, GroupPlacement.Assignment target) {
+    return ReplicaMove.newBuilder()
+        .setSlot(slot)
+        .setSourceNodeId(source.getNodeId())
+        .setTargetNodeId(target.getNodeId())
+        .setAssignmentId(target.getId());
   }
 
   private List<GroupPlacement> convertShards(Placement source) {

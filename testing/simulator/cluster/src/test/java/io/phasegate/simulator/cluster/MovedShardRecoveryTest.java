@@ -8,12 +8,16 @@ import io.phasegate.internal.protocol.ReplicaMove;
 import io.phasegate.internal.protocol.ShardPlacement;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
+import io.phasegate.simulator.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores and empties disks after replicas have moved. */
 class MovedShardRecoveryTest extends MoveFixture {
@@ -94,13 +98,8 @@ class MovedShardRecoveryTest extends MoveFixture {
 
   @Test
   void restoredCoordinatorUndoesNoFenceWhileItsTargetIsPartitioned() {
-    addNodes("table-4");
-    simulation.runUntil(() -> findFencedShard() >= 0, Duration.ofMinutes(1));
+    Map<String, SimulatedDisk> images = createCoordinatorImagesInFencing();
     int shard = findFencedShard();
-    Map<String, SimulatedDisk> images = new TreeMap<>();
-    cluster
-        .getCoordinatorNodes()
-        .forEach(node -> images.put(node.getId(), node.getDisk().createImage()));
     isolateNode("table-4");
 
     restoreImages(images);
@@ -114,6 +113,70 @@ class MovedShardRecoveryTest extends MoveFixture {
     evictNode("table-4");
     waitUntil(() -> findFencedShard() < 0);
     checkBalances(worker, 100);
+  }
+
+  /**
+   * @param isWitnessSilent whether the coordinator cannot reach the only other node that gets the
+   *     reassignment, from before that happens until after the target's loss
+   */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void restoredCoordinatorKeepsReassignmentThatOnlyALogHas(
+      boolean isTargetEvicted, boolean isWitnessSilent) {
+    Map<String, SimulatedDisk> images = createCoordinatorImagesInFencing();
+    int shard = findFencedShard();
+    List<String> coordinatorIds = List.copyOf(images.keySet());
+    List<String> otherIds = new ArrayList<>(List.of(INITIAL_IDS));
+    SimulatedNetwork network = simulation.getNetwork();
+    network.partitionHosts(coordinatorIds, otherIds);
+    simulation.runUntil(
+        () -> getShard("table-4", shard).getMove().getStage() == ReplicaMove.Stage.JOINING,
+        Duration.ofMinutes(1));
+    String sourceId = getShard("table-4", shard).getMove().getSourceNodeId();
+    network.healPartitions();
+    isolateNode("table-4");
+    restoreImages(images);
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(findFencedShard()).isEqualTo(shard);
+
+    // The target passes the reassignment to one holder, and commits with it.
+    String witnessId =
+        otherIds.stream().filter(id -> !id.equals(sourceId)).findFirst().orElseThrow();
+    otherIds.remove(witnessId);
+    network.healPartitions();
+    network.partitionHosts(List.of("table-4", witnessId), otherIds);
+    network.partitionHosts(
+        isWitnessSilent ? List.of("table-4", witnessId) : List.of("table-4"), coordinatorIds);
+    simulation.runFor(Duration.ofSeconds(5));
+    writeBalances(worker, 200);
+
+    if (isTargetEvicted) {
+      cluster.getNode("table-4").getProcess().kill();
+      evictNode("table-4");
+    } else {
+      cluster.getNode("table-4").restart(new SimulatedDisk());
+      network.healPartitions();
+      network.partitionHosts(List.of(witnessId), otherIds);
+      network.partitionHosts(List.of(witnessId), List.of("table-4"));
+      network.partitionHosts(isWitnessSilent ? List.of(witnessId) : List.of(), coordinatorIds);
+    }
+    simulation.runFor(Duration.ofSeconds(20));
+    network.healPartitions();
+
+    checkBalances(worker, 200);
+    waitForMoves();
+    checkBalances(worker, 200);
+  }
+
+  /** Returns as soon as a move to table-4 is in FENCING. */
+  private Map<String, SimulatedDisk> createCoordinatorImagesInFencing() {
+    addNodes("table-4");
+    simulation.runUntil(() -> findFencedShard() >= 0, Duration.ofMinutes(1));
+    Map<String, SimulatedDisk> images = new TreeMap<>();
+    cluster
+        .getCoordinatorNodes()
+        .forEach(node -> images.put(node.getId(), node.getDisk().createImage()));
+    return images;
   }
 
   private int findFencedShard() {
