@@ -3,12 +3,15 @@
 extends: [postgres-redis.yaml]
 
 variables:
-  # The small variant has each kind of failover on one group only.
+  # The small variant has each kind of failover on one group only, and no outage before a crash.
   remainingFailovers:
     - failOver: {group: 1, kind: planned}
     - failOver: {group: 1, kind: pause}
     - failOver: {group: 1, kind: snapshot_restart}
-    - failOver: {group: 2, kind: crash}
+    - kill: coordinator
+    - sleep: 3s
+    - restart: {targets: coordinator}
+    - failOver: {group: 2, kind: crash} # Just after the outage.
     - failOver: {group: 2, kind: deposition}
     - failOver: {group: 1, kind: deposition}
 
@@ -52,4 +55,4 @@ timeline:
   - verify: {release: v2, threads: $bulkThreads}
 
 expectedMinimums:
-  faultCount: 16
+  faultCount: 19

@@ -41,6 +41,9 @@ public final class GrantedBatches {
 
   private final Set<PendingBatch> pendingBatches = new LinkedHashSet<>();
 
+  /** Guarded by {@link #pendingBatches}. */
+  private boolean isRenewalScheduled;
+
   private final AtomicBoolean hasSealedBatch = new AtomicBoolean();
 
   public GrantedBatches(
@@ -104,6 +107,10 @@ public final class GrantedBatches {
     PendingBatch pending = new PendingBatch(grant.getChangeEpoch(), response);
     synchronized (pendingBatches) {
       pendingBatches.add(pending);
+      if (!isRenewalScheduled) {
+        isRenewalScheduled = true;
+        environment.schedule(PrimaryLease.RENEWAL_AGE, this::renewWhilePending);
+      }
     }
     if (getGrant().getChangeEpoch() != grant.getChangeEpoch()) {
       failOutdatedBatches();
@@ -115,6 +122,18 @@ public final class GrantedBatches {
           }
         });
     return response;
+  }
+
+  /** Finds the seal of a silent server, also with no session and no further call. */
+  private void renewWhilePending() {
+    synchronized (pendingBatches) {
+      isRenewalScheduled = !pendingBatches.isEmpty();
+      if (!isRenewalScheduled) {
+        return;
+      }
+    }
+    environment.schedule(PrimaryLease.RENEWAL_AGE, this::renewWhilePending);
+    lease.renewIfDue();
   }
 
   /** A lease that begins after the reply covers it too, because the grant has lasted until then. */
@@ -155,12 +174,16 @@ public final class GrantedBatches {
     PhasegateException refusal = createRefusal(group, grant);
     List<EntryCommand> invalidations =
         batch.getCommandsList().stream().filter(GrantedBatches::isInvalidation).toList();
+    if (!invalidations.isEmpty()) {
+      lease.pollGrants();
+    }
     if (invalidations.isEmpty() || !hasSealedBatch.compareAndSet(false, true)) {
       return CompletableFuture.failedFuture(refusal);
     }
     CompletableFuture<EntryBatchResponse> sent =
         sendBatch(grant, batch.toBuilder().clearCommands().addAllCommands(invalidations).build());
     environment.schedule(SEALED_TIMEOUT, () -> sent.completeExceptionally(refusal));
+    pollGrantsWhilePending(sent);
     return sent.whenComplete((unused, error) -> hasSealedBatch.set(false))
         .thenApply(
             response -> {
@@ -169,6 +192,14 @@ public final class GrantedBatches {
                   batch,
                   command -> isInvalidation(command) ? replies.next() : createReply(refusal));
             });
+  }
+
+  private void pollGrantsWhilePending(CompletableFuture<?> response) {
+    if (!response.isDone()) {
+      lease.pollGrants();
+      environment.schedule(
+          PrimaryLease.SEALED_POLL_INTERVAL, () -> pollGrantsWhilePending(response));
+    }
   }
 
   /**

@@ -32,10 +32,13 @@ public final class PrimaryLease {
   /** Allows the coordinator's clock to run 10% faster than a client's. */
   public static final Duration EXPIRY_WAIT = Duration.ofMillis(2_200);
 
-  private static final Duration RENEWAL_AGE = Duration.ofMillis(500);
+  static final Duration RENEWAL_AGE = Duration.ofMillis(500);
 
   /** A renewal that is pending for this long is repeated on the next shard. */
   private static final Duration ATTEMPT_INTERVAL = Duration.ofMillis(200);
+
+  /** A process without a session learns of a seal's end only from a shard. */
+  static final Duration SEALED_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** The monotonic clock stops while a machine is suspended, and the wall clock can jump. */
   private record Start(long monotonicNanos, long wallClockMillis) {
@@ -110,6 +113,17 @@ public final class PrimaryLease {
     return state;
   }
 
+  /**
+   * Like {@link #getState}, but a process without a session first reads the state from a shard.
+   * That call also opens the connection, and has only the lease store's own timeout.
+   */
+  public CompletableFuture<FleetState> loadState() {
+    FleetState current = state;
+    return current.getEpoch() > 0
+        ? CompletableFuture.completedFuture(current)
+        : renewLease(preferredShard);
+  }
+
   /** Ignores a state that is not newer than the present one. */
   public void adoptState(FleetState next) {
     CacheReplicaMap previousMap;
@@ -146,16 +160,24 @@ public final class PrimaryLease {
    */
   void renewIfDue() {
     if (!isYoungerThan(RENEWAL_AGE)) {
-      reserveShard()
-          .ifPresent(
-              shard -> renewLease(shard).whenComplete((unused, error) -> releaseShard(shard)));
+      startRenewal(ATTEMPT_INTERVAL);
     }
   }
 
-  /** Returns a shard with no pending renewal, unless an attempt has just begun. */
-  private synchronized OptionalInt reserveShard() {
+  /** Renews more often than {@link #renewIfDue}, for a row write that waits in a seal. */
+  void pollGrants() {
+    startRenewal(SEALED_POLL_INTERVAL);
+  }
+
+  private void startRenewal(Duration minInterval) {
+    reserveShard(minInterval)
+        .ifPresent(shard -> renewLease(shard).whenComplete((unused, error) -> releaseShard(shard)));
+  }
+
+  /** Returns a shard with no pending renewal, unless one began within {@code minInterval}. */
+  private synchronized OptionalInt reserveShard(Duration minInterval) {
     long nowNanos = environment.getMonotonicNanos();
-    if (nowNanos - lastAttemptNanos < ATTEMPT_INTERVAL.toNanos()
+    if (nowNanos - lastAttemptNanos < minInterval.toNanos()
         || pendingShards.size() == getLeaseStore().shardCount()) {
       return OptionalInt.empty();
     }

@@ -117,7 +117,8 @@ final class PrimaryCache extends RedisCache implements CachePrimaries {
   /** A group that is not active fails its link checks, which blocks forward steps. */
   @Override
   <T> CompletableFuture<T> callServer(int shard, Function<CacheServer, CompletableFuture<T>> call) {
-    return confirmFirstState()
+    return lease
+        .loadState()
         .thenCompose(
             state -> {
               PrimaryGrant grant = PrimaryLease.getGrant(state, shard);
@@ -126,12 +127,6 @@ final class PrimaryCache extends RedisCache implements CachePrimaries {
               }
               return checkServers(state, () -> groups.get(shard).callServer(grant, call));
             });
-  }
-
-  /** A command has no session that would give it the grants. */
-  private CompletableFuture<FleetState> confirmFirstState() {
-    FleetState state = lease.getState();
-    return state.getEpoch() > 0 ? CompletableFuture.completedFuture(state) : lease.confirmState();
   }
 
   /** A sealed server may have leases, so a step waits for its fence or for the vacancy. */
@@ -178,7 +173,8 @@ final class PrimaryCache extends RedisCache implements CachePrimaries {
    */
   @Override
   public CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) {
-    return confirmFirstState()
+    return lease
+        .loadState()
         .thenCompose(
             state ->
                 PrimaryLease.getGrant(state, request.getShard()).getMode()

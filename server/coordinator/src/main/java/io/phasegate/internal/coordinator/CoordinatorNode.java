@@ -1,6 +1,7 @@
 package io.phasegate.internal.coordinator;
 
 import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.config.ClusterDescriptions;
 import io.phasegate.internal.consensus.RaftHost;
@@ -22,6 +23,9 @@ import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.rpc.PlacementMethods;
 import io.phasegate.internal.runtime.Disk;
+import io.phasegate.internal.spi.CachePrimaries;
+import io.phasegate.protocol.PrimaryGrant;
+import io.phasegate.protocol.StoreKind;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,6 +40,7 @@ public final class CoordinatorNode implements NodeService {
   private final RaftHost host;
   private final Replica replica;
   private final NodeMember member;
+  private final boolean hasCachePrimaries;
 
   private CoordinatorNode(
       NodeContext context,
@@ -45,6 +50,14 @@ public final class CoordinatorNode implements NodeService {
       Function<Executor, OrchestratorHook> hookFactory,
       Consumer<LeaderTerm> termListener) {
     this.stores = stores;
+    Optional<CachePrimaries> primaries =
+        stores.getAll().get(StoreKind.CACHE) instanceof CacheStore cache
+            ? cache.findPrimaries()
+            : Optional.empty();
+    hasCachePrimaries = primaries.isPresent();
+    // A process's first connection loads the adapter's classes, which would delay a leader's loop
+    // and its first check of a primary.
+    primaries.ifPresent(groups -> groups.discoverTopology(0, PrimaryGrant.getDefaultInstance()));
     hookPool =
         context
             .environment()
@@ -134,7 +147,18 @@ public final class CoordinatorNode implements NodeService {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return host.findUnreadyReason().or(replica::findRecoveryWaitReason);
+    return host.findUnreadyReason()
+        .or(replica::findRecoveryWaitReason)
+        .or(this::findUnmonitoredPrimaries);
+  }
+
+  /**
+   * Row writes survive the crash of a cache group's primary only once a leader's term has begun.
+   */
+  private Optional<String> findUnmonitoredPrimaries() {
+    return hasCachePrimaries && replica.isTermPending()
+        ? Optional.of("the leader does not yet monitor the primaries of the cache")
+        : Optional.empty();
   }
 
   @Override

@@ -51,7 +51,7 @@ final class Replica implements CommandLog {
   private final Function<LeaderTerm, Leader> leaderFactory;
   private final ReplicatedState replicatedState;
   private final RaftGroup<CompletableFuture<AdminResult>> group;
-  private @Nullable Leader leader;
+  private volatile @Nullable Leader leader;
   private long leadershipChangeCount;
   private PlacementEntries publishedPlacement = PlacementEntries.EMPTY;
 
@@ -100,6 +100,11 @@ final class Replica implements CommandLog {
   /** Returns why this replica leads the Raft group but cannot serve. Thread-safe. */
   Optional<String> findRecoveryWaitReason() {
     return Optional.ofNullable(recoveryWaitReason);
+  }
+
+  /** Returns whether this replica has won an election, but does not serve yet. Thread-safe. */
+  boolean isTermPending() {
+    return leader == null && group.findLeaderNodeId().equals(Optional.of(context.node().id()));
   }
 
   /** Returns the leader's services, or throws NOT_LEADER or UNAVAILABLE. Call it on the loop. */

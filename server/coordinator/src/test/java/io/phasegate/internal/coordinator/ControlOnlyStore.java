@@ -64,6 +64,9 @@ final class ControlOnlyStore extends StubStore {
   /** What the response to each fence waits for. */
   CompletableFuture<?> fenceDelay = CompletableFuture.allOf();
 
+  /** What the response to each poll of the recovery state waits for. */
+  CompletableFuture<?> recoveryStateDelay = CompletableFuture.allOf();
+
   /** What shard 0 reports until it is resumed. */
   RecoveryState suspension = RecoveryState.getDefaultInstance();
 
@@ -158,9 +161,11 @@ final class ControlOnlyStore extends StubStore {
     if (failsRecoveryCheck) {
       throw new PhasegateException(ErrorCode.PERMISSION_DENIED, "no access to the heartbeats");
     }
-    return shard == 0
-        ? CompletableFuture.completedFuture(suspension)
-        : super.getRecoveryState(shard);
+    return recoveryStateDelay.thenCompose(
+        unused ->
+            shard == 0
+                ? CompletableFuture.completedFuture(suspension)
+                : super.getRecoveryState(shard));
   }
 
   @Override

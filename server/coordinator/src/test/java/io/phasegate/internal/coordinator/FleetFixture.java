@@ -22,6 +22,7 @@ import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
+import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedProcess;
@@ -53,6 +54,7 @@ abstract class FleetFixture {
   final ControlOnlyStore cache = new ControlOnlyStore(3, 2);
   final Set<String> terminatedHosts = new HashSet<>();
   final Map<String, SimulatedProcess> nodeProcesses = new HashMap<>();
+  final Map<String, NodeService> coordinators = new HashMap<>();
   private final Map<String, SimulatedDisk> disks = new HashMap<>();
   private final ClusterConfig cluster =
       new ClusterConfig(
@@ -101,17 +103,19 @@ abstract class FleetFixture {
 
   final void startCoordinator(String host) {
     NodeContext context = createContext(createNodeConfig(host));
-    CoordinatorNode.start(
-        context,
-        new Stores(
-            Map.of(
-                StoreKind.TABLE,
-                table,
-                StoreKind.CACHE,
-                usesPrimaries ? primaries.openCache(context.environment()) : cache)),
-        disks.get(host),
-        identity ->
-            CompletableFuture.completedFuture(terminatedHosts.contains(identity.getHost())));
+    NodeService coordinator =
+        CoordinatorNode.start(
+            context,
+            new Stores(
+                Map.of(
+                    StoreKind.TABLE,
+                    table,
+                    StoreKind.CACHE,
+                    usesPrimaries ? primaries.openCache(context.environment()) : cache)),
+            disks.get(host),
+            identity ->
+                CompletableFuture.completedFuture(terminatedHosts.contains(identity.getHost())));
+    coordinators.put(host, coordinator);
     context.transport().listen(context.node().address(), context.handlers());
   }
 

@@ -30,11 +30,11 @@ final class GrantMonitor {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
-  /** With the wait for leases, a row write then continues within 3 s. A wrong seal is undone. */
+  /**
+   * With the wait for leases, a row write then continues within 3 s. So it also limits a first
+   * check, which opens the connection. A wrong seal is undone.
+   */
   private static final Duration CHECK_TIMEOUT = Duration.ofMillis(300);
-
-  /** The first check also opens the connection. */
-  private static final Duration FIRST_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration ACTIVE_DISCOVERY_INTERVAL = Duration.ofMillis(400);
   private static final Duration URGENT_DISCOVERY_INTERVAL = Duration.ofMillis(100);
@@ -70,7 +70,6 @@ final class GrantMonitor {
   private final class Observations {
     final Poll check = new Poll();
     final Poll discovery = new Poll();
-    boolean hasAnswered;
     boolean hasStartedInstallation;
     @Nullable String checkFailure;
     @Nullable Topology topology;
@@ -175,11 +174,9 @@ final class GrantMonitor {
       current.check.startIfDue(
           CHECK_INTERVAL,
           () -> primaries.checkGrantedServer(group, grant),
-          (unused, error) -> {
-            current.hasAnswered = true;
-            current.checkFailure =
-                error == null ? null : PhasegateException.from(error).getFailure().getMessage();
-          });
+          (unused, error) ->
+              current.checkFailure =
+                  error == null ? null : PhasegateException.from(error).getFailure().getMessage());
     }
     current.discovery.startIfDue(
         grant.getMode() == Mode.ACTIVE ? ACTIVE_DISCOVERY_INTERVAL : URGENT_DISCOVERY_INTERVAL,
@@ -188,9 +185,8 @@ final class GrantMonitor {
   }
 
   private @Nullable String findFailure() {
-    Duration timeout = observations.hasAnswered ? CHECK_TIMEOUT : FIRST_CHECK_TIMEOUT;
-    return observations.check.pending && observations.check.isOlderThan(timeout)
-        ? "it has not answered within timeoutMillis=" + timeout.toMillis()
+    return observations.check.pending && observations.check.isOlderThan(CHECK_TIMEOUT)
+        ? "it has not answered within timeoutMillis=" + CHECK_TIMEOUT.toMillis()
         : observations.checkFailure;
   }
 
