@@ -15,6 +15,24 @@ writes would be accepted until the next second. Now `raiseFence` never creates a
 sees on one connection that the fence is missing, commits a command to the coordinator's log, and
 stores the fence on that same connection.
 
+## A fence that was read before another was lost
+
+One connection proves only that the process is the same. A leader read its fence and was paused, its successor installed a later one, `FLUSHALL` or an eviction removed that,
+and the first leader installed its own. The server then accepted a stale write. On a primary no loss was needed: a paused leader replaced the control hash of a later grant.
+`RedisCacheTest.doesNotRestoreFenceThatWasReadBeforeLaterOneWasLost` and `PrimaryCacheTest.doesNotInstallEarlierGrantOverLaterOne` reproduced both.
+
+The call that finds no fence now leaves a random token in the control hash, and the installation must name it. Any installation uses it up, and whatever removes a fence removes it too.
+
+| Option | Result |
+|---|---|
+| A deadline in the call | It needs the server's clock, and fixed servers assume none |
+| Confirm the leadership again before the send | The pause can follow that too |
+| The highest epoch in another key | It is flushed as well |
+| A new token for each attempt | Attempts start every 250 ms and can take 500 ms, so each could cancel the previous one |
+| **One token for all attempts, in the control hash** | Chosen. No added round trip, and no new command in the ACL |
+
+It needs no cluster version: the previous build ignores the field, and a missing token only repeats the attempt. A paused leader of that build keeps the defect.
+
 ## Incarnation
 
 The server's run ID alone is not enough as the incarnation. An `allkeys` policy can evict the control

@@ -95,7 +95,8 @@ public interface CacheStore extends FencedStore {
    * calls this periodically. {@link #raiseFence} cannot do it, because that call may be old.
    *
    * @param fenceReader reads the coordinator's fence linearizably; called only after the replica's
-   *     current process was seen to lack a fence
+   *     current process was seen to lack a fence. Its result must not be installed if the replica
+   *     has had any fence since then
    */
   CompletableFuture<Empty> restoreFence(
       int shard, Supplier<CompletableFuture<ReplicaStart>> fenceReader);

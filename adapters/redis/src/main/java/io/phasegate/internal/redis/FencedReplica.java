@@ -176,16 +176,19 @@ final class FencedReplica {
       Supplier<CompletableFuture<ReplicaStart>> fenceReader,
       Supplier<CompletableFuture<Boolean>> copyCheck,
       long incarnation) {
-    // Both calls use one session, so the fence is read after this server process started.
+    // Both calls use one session, because a restart from a snapshot can restore a used token.
     CompletableFuture<ServerConnection.Session> session = connection.getSession();
-    FleetState noFence = FleetState.getDefaultInstance();
     return connection
-        .callFunction(session, createFenceCall(noFence), noFence)
+        .callFunction(
+            session,
+            new FunctionCall("begin_installation").addIdentifier(incarnation),
+            FleetState.getDefaultInstance())
         .thenCompose(
             reply -> {
               if (!reply.readText().equals("UNFENCED")) {
                 return CompletableFuture.completedFuture(readState(reply));
               }
+              long installationToken = reply.readIdentifier();
               return fenceReader
                   .get()
                   .thenCombine(
@@ -194,6 +197,7 @@ final class FencedReplica {
                           connection.callFunction(
                               session,
                               createFenceCall(start.fence())
+                                  .addIdentifier(installationToken)
                                   .addIdentifier(incarnation)
                                   .addIdentifier(start.startNumber())
                                   .addFlag(awaitsCopies),

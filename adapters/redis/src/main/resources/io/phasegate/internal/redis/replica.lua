@@ -864,11 +864,26 @@ local function cancel_retirement(run_id, cluster_id, generation)
   end
 end
 
--- Without an incarnation, raises an existing fence. With one, also creates the control hash.
-local function raise_fence(run_id, epoch, cluster_id, fence, generation, incarnation, start_number, awaits_copies)
-  if incarnation and is_owned_by_other_cluster(run_id, cluster_id) then
+-- Precedes the coordinator's read of its fence. The token ends with the next installation, and with the
+-- control hash, so while it exists the server cannot have had a fence above the one that is read.
+-- Concurrent attempts share it, or each could cancel the previous one.
+local function begin_installation(run_id, new_token)
+  local control = get_control(run_id)
+  if control then
+    return describe_fence(control)
+  elseif (redis.call('HGET', CONTROL, 'installation_token') or '') == '' then
+    redis.call('HSET', CONTROL, 'installation_token', new_token)
+  end
+  return {'UNFENCED', redis.call('HGET', CONTROL, 'installation_token')}
+end
+
+-- Raises an existing fence. With the current token of begin_installation, also creates the control hash.
+local function raise_fence(run_id, epoch, cluster_id, fence, generation, token, incarnation, start_number, awaits_copies)
+  local may_install = token and token == redis.call('HGET', CONTROL, 'installation_token')
+  if token and is_owned_by_other_cluster(run_id, cluster_id) then
     return describe_fence({incarnation = ZERO, start_number = ZERO})
-  elseif incarnation then
+  elseif may_install then
+    redis.call('HSET', CONTROL, 'installation_token', '')
     cancel_retirement(run_id, cluster_id, generation)
     keep_entries(run_id)
   end
@@ -879,7 +894,7 @@ local function raise_fence(run_id, epoch, cluster_id, fence, generation, incarna
     -- The cluster has used other cache servers since this fence, so any entry can be stale.
     redis.call('UNLINK', CONTROL)
     return {'UNFENCED'}
-  elseif not control and not incarnation then
+  elseif not control and not may_install then
     return {'UNFENCED'}
   elseif not control then
     redis.call('UNLINK', CONTROL, WRITTEN_KEYS, RECENT_KEYS)
@@ -932,6 +947,8 @@ local function run_operation(name, run_id, epoch, cluster_id, ...)
     return redis.error_reply('DEPOSED the server is not the primary with the granted replication ID')
   elseif name == 'find_other_cluster' then
     return {is_owned_by_other_cluster(run_id, cluster_id) and redis.call('HGET', CONTROL, 'fence') or ''}
+  elseif name == 'begin_installation' then
+    return begin_installation(run_id, ...)
   elseif name == 'raise_fence' then
     return raise_fence(run_id, epoch, cluster_id, ...)
   elseif name == 'retire_server' then

@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.harness.servers.RedisServer;
@@ -21,6 +22,7 @@ import io.phasegate.internal.runtime.Futures;
 import io.phasegate.internal.spi.CachePrimaries.ServerStatus;
 import io.phasegate.internal.spi.CachePrimaries.Topology;
 import io.phasegate.internal.spi.PrimaryLease;
+import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
@@ -31,6 +33,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.PrimaryGrant;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.VersionCounts;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.store.conformance.CacheConformance;
 import io.phasegate.store.conformance.StoreFixtures;
@@ -187,6 +190,44 @@ class PrimaryCacheTest extends CacheConformance {
     advanceTime(PrimaryLease.EXPIRY_WAIT);
 
     assertThat(assertFailure(sendRead(2, 1), ErrorCode.UNAVAILABLE).getMessage()).contains("lease");
+  }
+
+  @Test
+  void doesNotInstallEarlierGrantOverLaterOne() {
+    grantPrimary(/* keepsEntries= */ false);
+    FleetState formerFence = createFence(grant.getGrantEpoch(), 1, 1);
+    PrimaryCache formerCache = openCache(servers.getOptions());
+    formerCache.adoptState(formerFence);
+    PausedInstallation formerLeader = PausedInstallation.start(formerCache);
+    grantPrimary(/* keepsEntries= */ false);
+    installGrant(grant.getGrantEpoch());
+
+    assertFailure(formerLeader.resume(formerFence, startNumber), ErrorCode.UNAVAILABLE);
+
+    assertFailure(sendRead(formerFence.getEpoch(), 1), ErrorCode.STALE_EPOCH);
+  }
+
+  @Test
+  void waitsForFirstStateFromSlowTable() {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    FleetState fence = createFence(2, 1, 1);
+    PrimaryCache command = openCache(servers.getOptions());
+    command
+        .getLease()
+        .setLeaseStore(
+            1,
+            request ->
+                Futures.createDelay(environment, PrimaryLease.DURATION.multipliedBy(3).dividedBy(4))
+                    .thenRun(() -> FenceRules.checkEpoch(fence, request.getHeader())));
+
+    // The table refuses the empty state and then accepts its fence, which outlasts a lease.
+    VersionCounts counts =
+        awaitResult(
+            command.countVersions(
+                CountVersionsRequest.newBuilder().setFormat(StoreFixtures.FORMAT).build()));
+
+    assertThat(counts.getRecordCountsMap()).containsExactly(Map.entry(1, 1L));
   }
 
   @Test

@@ -23,7 +23,6 @@ import io.phasegate.internal.spi.BoundKeys;
 import io.phasegate.internal.spi.EntryBatches;
 import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.protocol.ConvertRequest;
-import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
@@ -156,21 +155,42 @@ class RedisCacheTest extends CacheConformance {
   @Test
   void doesNotRestoreFenceThatWasReadBeforeAnotherRestart() throws Exception {
     server.sendCommand("FLUSHALL");
-    CompletableFuture<Boolean> readStarted = new CompletableFuture<>();
-    CompletableFuture<ReplicaStart> delayedFence = new CompletableFuture<>();
-    CompletableFuture<Empty> restoration =
-        store.restoreFence(
-            0,
-            () -> {
-              readStarted.complete(true);
-              return delayedFence;
-            });
-    readStarted.join();
+    PausedInstallation installation = PausedInstallation.start(store);
     server.restart();
     advanceTime(Duration.ofMillis(200));
-    delayedFence.complete(new ReplicaStart(createState(1, 1, 1), ++startNumber));
-    assertFailure(restoration, ErrorCode.UNAVAILABLE);
+    assertFailure(installation.resume(createState(1, 1, 1), ++startNumber), ErrorCode.UNAVAILABLE);
     assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FLUSHALL", "DEL phasegate:v1:control"})
+  void doesNotRestoreFenceThatWasReadBeforeLaterOneWasLost(String lossCommand) throws Exception {
+    server.sendCommand(lossCommand);
+    PausedInstallation formerLeader = PausedInstallation.start(openCache(server.getUri()));
+    long formerStartNumber = ++startNumber;
+    restoreFence(0, createState(2, 1, 1));
+    server.sendCommand(lossCommand);
+    PausedInstallation successor = PausedInstallation.start(store);
+
+    formerLeader
+        .resume(createState(1, 1, 1), formerStartNumber)
+        .exceptionally(error -> null)
+        .join();
+
+    assertFailure(writeRecord(1, "key", createEnvelope(1, "1")), ErrorCode.UNAVAILABLE);
+    awaitResult(successor.resume(createState(2, 1, 1), ++startNumber));
+    assertFailure(writeRecord(1, "key", createEnvelope(1, "1")), ErrorCode.STALE_EPOCH);
+  }
+
+  @Test
+  void installsFenceOfFirstAttemptAfterSecondHasBegun() throws Exception {
+    server.sendCommand("FLUSHALL");
+    PausedInstallation firstAttempt = PausedInstallation.start(store);
+    PausedInstallation.start(store);
+
+    awaitResult(firstAttempt.resume(createState(2, 1, 1), ++startNumber));
+
+    assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
   }
 
   /** The session has the run ID that a connection through a reconnecting proxy would keep. */
@@ -321,11 +341,16 @@ class RedisCacheTest extends CacheConformance {
     assertThat(countVersions(0).getRecomputableCountsMap()).containsEntry(1, 3L);
 
     awaitResult(store.raiseFence(createFenceRequest(0, state.build())));
-    restoreFence(0, state.build());
 
-    while (!server.sendCommand("EXISTS phasegate:v1:entry:" + FORMAT + ":[a]row").equals(":0")) {
-      Thread.sleep(5);
+    // Only the coordinator's next call starts a sweep again that has failed or found one running.
+    String existenceQuery = "EXISTS phasegate:v1:entry:" + FORMAT + ":[a]row";
+    for (int attemptCount = 0;
+        attemptCount < 600 && !server.sendCommand(existenceQuery).equals(":0");
+        attemptCount++) {
+      restoreFence(0, state.build());
+      advanceTime(Duration.ofMillis(100));
     }
+    assertThat(server.sendCommand(existenceQuery)).isEqualTo(":0");
     assertThat(countVersions(0).getRecomputableCountsMap()).containsEntry(1, 2L);
     assertThat(countRecords()).containsEntry(1, 1L);
   }
