@@ -23,6 +23,20 @@ The first change shortens nothing: it makes readiness show the true end of the o
 The second can seal a healthy primary whose connection is slow to open. That costs two fleet steps and no entry, unless the first answer takes 2.5 s.
 So each coordinator now runs one discovery at its start, which loads the adapter's classes outside the leader's loop. That gain was not measured by itself.
 
+## On real processes
+
+**The limit was still missed on two cores.** One run of the small scenario had an added outage before a kill, and another before a pause. It had no violation or error, and no healthy primary was sealed after a restart.
+But its longest row write took 4.3 s. The three coordinators needed 13 to 16 s to start, and the baseline p99 of a row write was 305 ms.
+
+| Fault | From the seal's decision to the vacancy's, of which 2.2 s are the wait for leases |
+|---|---|
+| Three before any outage | 2.32 to 2.35 s |
+| A kill after the outage | 2.79 s |
+| A pause after the outage, which was also sealed only after 0.9 s | 3.15 s |
+
+The likely cause is that a new JVM runs its first step interpreted, on cores that the other two starts still use; it was not profiled. So the small variant has no outage before a crash.
+The full-size scenario has not run since the change. It has no automatic bound on a row write: read `maxMillis` in its report.
+
 ## Rejected
 
 | Option | Why not |
