@@ -26,9 +26,19 @@ final class LoadGenerator {
   /** A backlog from the warm-up must not reach the measured operations. */
   private static final long MAX_WARMUP_BACKLOG_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** Starts one operation. The future fails only for a defect, which ends the process. */
+  /**
+   * Bounds the wait for {@link Sender#needsMoreOperations}, well below the runner's for an exit.
+   */
+  private static final Duration MAX_STOP_DELAY = Duration.ofSeconds(30);
+
   interface Sender {
+    /** Starts one operation. The future fails only for a defect, which ends the process. */
     CompletableFuture<?> sendOperation(long scheduledMicros);
+
+    /** Returns whether the generator must continue, although it was asked to stop. */
+    default boolean needsMoreOperations() {
+      return false;
+    }
   }
 
   private static final class ArrivalStream {
@@ -49,6 +59,7 @@ final class LoadGenerator {
   private final Thread thread;
   private long startNanos;
   private long warmupNanos;
+  private volatile long stopNanos;
   private volatile boolean stopped;
 
   LoadGenerator(String threadName, HarnessClock clock, long seed, int maxInFlightCount) {
@@ -73,16 +84,23 @@ final class LoadGenerator {
     thread.start();
   }
 
-  /** Stops sending, and waits for the operations in flight. */
+  /** Stops sending once no sender needs more operations, and waits for those in flight. */
   void stop() throws InterruptedException {
+    stopNanos = System.nanoTime();
     stopped = true;
     LockSupport.unpark(thread);
     thread.join();
     inFlight.awaitCompletion();
   }
 
+  private boolean mustContinue() {
+    return !stopped
+        || (System.nanoTime() - stopNanos < MAX_STOP_DELAY.toNanos()
+            && streams.stream().anyMatch(stream -> stream.sender.needsMoreOperations()));
+  }
+
   private void sendUntilStopped() {
-    while (!stopped && !streams.isEmpty()) {
+    while (mustContinue() && !streams.isEmpty()) {
       ArrivalStream next = streams.get(0);
       for (ArrivalStream stream : streams) {
         if (stream.dueNanos < next.dueNanos) {

@@ -46,7 +46,12 @@ final class ServeTask {
       LoadGenerator staleWrites = addGenerator("stale-writes");
       staleWrites.addStream(
           task.staleWritesPerSecond(),
-          new StaleWriter(application, firstSession, initialState, seeds.nextLong()));
+          new StaleWriter(
+              application,
+              firstSession,
+              initialState,
+              /* minRefusalCount= */ Math.round(task.staleWritesPerSecond()),
+              seeds.nextLong()));
       staleWrites.start(Duration.ZERO);
     }
 

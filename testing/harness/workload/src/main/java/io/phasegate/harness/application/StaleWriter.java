@@ -15,6 +15,7 @@ import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.RequestHeader;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,9 +45,16 @@ final class StaleWriter implements LoadGenerator.Sender {
   private final FleetState state;
   private final RequestHeader header;
   private final List<Supplier<CompletableFuture<?>>> writes = new ArrayList<>();
+  private final AtomicLong missingRefusalCount;
   private int nextWriteIndex;
 
-  StaleWriter(Application application, Session session, FleetState state, long seed) {
+  /**
+   * Creates a sender that continues until fences have refused {@code minRefusalCount} writes. A
+   * resumed process can spend any part of a fixed time on its backlog and its reconnections.
+   */
+  StaleWriter(
+      Application application, Session session, FleetState state, long minRefusalCount, long seed) {
+    missingRefusalCount = new AtomicLong(minRefusalCount);
     stores = application.stores;
     recorder = application.recorder;
     this.state = state;
@@ -73,6 +82,11 @@ final class StaleWriter implements LoadGenerator.Sender {
     return writes.get(nextWriteIndex).get();
   }
 
+  @Override
+  public boolean needsMoreOperations() {
+    return missingRefusalCount.get() > 0;
+  }
+
   private void addWrite(RecordedDataset<?> dataset, LongSupplier ordinals, StoreWrite write) {
     writes.add(
         () -> {
@@ -85,7 +99,13 @@ final class StaleWriter implements LoadGenerator.Sender {
           return write
               .sendWrite(dataset, key, envelope)
               .whenComplete((unused, error) -> dataset.completeEntry(entry, error))
-              .exceptionally(error -> null);
+              .exceptionally(
+                  error -> {
+                    if (PhasegateException.from(error).getCode() == ErrorCode.STALE_EPOCH) {
+                      missingRefusalCount.decrementAndGet();
+                    }
+                    return null;
+                  });
         });
   }
 

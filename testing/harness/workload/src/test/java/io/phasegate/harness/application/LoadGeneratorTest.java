@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LoadGeneratorTest {
@@ -38,6 +39,32 @@ class LoadGeneratorTest {
     // The schedule depends only on the seed: 2,000 arrivals at 10,000 a second span 200 ms.
     assertThat(scheduledTimes.get(operationCount - 1) - scheduledTimes.get(0))
         .isBetween(180_000L, 220_000L);
+  }
+
+  @Test
+  void stopsOnlyOnceSenderNeedsNoMoreOperations() throws InterruptedException {
+    int expectedCount = 100;
+    AtomicInteger sentCount = new AtomicInteger();
+    LoadGenerator generator =
+        new LoadGenerator("test", HarnessClock.create(), 1, /* maxInFlightCount= */ 1);
+    generator.addStream(
+        1_000,
+        new LoadGenerator.Sender() {
+          @Override
+          public CompletableFuture<?> sendOperation(long scheduledMicros) {
+            return CompletableFuture.completedFuture(sentCount.incrementAndGet());
+          }
+
+          @Override
+          public boolean needsMoreOperations() {
+            return sentCount.get() < expectedCount;
+          }
+        });
+
+    generator.start(Duration.ZERO);
+    generator.stop();
+
+    assertThat(sentCount).hasValueGreaterThanOrEqualTo(expectedCount);
   }
 
   @Test
