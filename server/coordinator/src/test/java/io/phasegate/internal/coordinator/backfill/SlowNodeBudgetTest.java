@@ -17,10 +17,10 @@ import org.junit.jupiter.api.Test;
  * is 145 ms, so their margin is 29 ms, and a node's own time is about 3 ms.
  */
 class SlowNodeBudgetTest {
-  private static final int NODE_COUNT = 48;
+  private static final int HOST_COUNT = 48;
   private static final int SHARDS_PER_GROUP = 6;
   private static final int REPLICA_COUNT = 3;
-  private static final int SLOW_NODE_INDEX = 0;
+  private static final int SLOW_HOST_INDEX = 0;
   private static final double NORMAL_HARM_MICROS = 10;
   private static final double NORMAL_HARM_WAIT_RATIO = 0.002;
 
@@ -28,7 +28,7 @@ class SlowNodeBudgetTest {
   private static final long RECORD_COUNT = 96_000_000;
 
   private static final List<ShardId> SHARDS =
-      IntStream.range(0, NODE_COUNT / REPLICA_COUNT * SHARDS_PER_GROUP)
+      IntStream.range(0, HOST_COUNT / REPLICA_COUNT * SHARDS_PER_GROUP)
           .mapToObj(index -> new ShardId(StoreKind.TABLE, index))
           .toList();
 
@@ -101,7 +101,7 @@ class SlowNodeBudgetTest {
             .addAllBucketMicros(List.of(77_000, 110_000, 145_000))
             .addAllBucketCounts(List.of(400, 90, 10))
             .build());
-    for (int firstIndex = 0; firstIndex < NODE_COUNT; firstIndex += REPLICA_COUNT) {
+    for (int firstIndex = 0; firstIndex < HOST_COUNT; firstIndex += REPLICA_COUNT) {
       int firstShard = firstIndex / REPLICA_COUNT * SHARDS_PER_GROUP;
       double batchCount =
           SHARDS.subList(firstShard, firstShard + SHARDS_PER_GROUP).stream()
@@ -113,7 +113,7 @@ class SlowNodeBudgetTest {
   }
 
   private void sendNodeReports(int nodeIndex, double batchCount) {
-    boolean isSlow = nodeIndex == SLOW_NODE_INDEX;
+    boolean isSlow = nodeIndex == SLOW_HOST_INDEX;
     double meanMicros = 3000 + batchCount * (isSlow ? slowHarmMicros : NORMAL_HARM_MICROS);
     double waitRatio = 0.1 + batchCount * (isSlow ? slowHarmWaitRatio : NORMAL_HARM_WAIT_RATIO);
     LatencyReport latency =
