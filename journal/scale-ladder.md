@@ -108,8 +108,56 @@ The columns are as for 27 machines.
 - **The rate misses the goal of 13 million rows/s.** The rollout staged 574 million rows. After the switch the rate was 11.3 million until 90% of the rows were done, and 6.9 million over all.
 - **The tail is not fixed: the last 2% of the rows took 122 s, a quarter of the time since the switch.** Table machines were then as idle as in the baseline. In 87 of the last 147 seconds, the latency of table-50, table-55
   or table-57 limited the largest shard. Their steal time was 3, 16 and 7%, against a median of 6%, and the two nodes with the most were not among these three. So the cause is each node's own latency signal, and not a slow machine.
-  One such limit came from reads of 4.6 ms against 4.5, while the clients' calls took over 70 ms. An untried fix is to give a node's signal the clients' margin in milliseconds.
+  One such limit came from reads of 4.6 ms against 4.5, while the clients' calls took over 70 ms. [The fix](#the-tail-of-single-nodes) gives a node's signal the clients' margin in milliseconds.
 - **The twelfth predicted the CPU well:** 32% against 29% on application machines. Smaller cache batches, the expected risk, raised the cache nodes from 18 to 54 us for each write, which the machines had room for.
+
+## The timeout of a starved application
+
+The starved machine was the caller's, and all three replicas were healthy. The failed run's logs are lost, so this cause comes from the code and a simulation. The report fits it:
+the call ended with `TIMEOUT` after 15.1 s and not at its deadline of 60 s, and other cache writes succeeded after up to 17.3 s.
+
+- A batch times out after three times the latest batch's duration, and at least 1 s. One quick answer between two stalls resets that to 1 s, and the next stall then discards the answers of all replicas.
+- `RetryPolicy` made any failure final 15 s after the call's start. That limit is meant for an outage, but it also counted these stalls.
+
+| Option | Assessment |
+|---|---|
+| Subtract the process's own pauses, measured by late timers | Not built. It misses a stall of the machine's network thread on another core |
+| Let the batch timeout fall slowly | Not built. It would waste fewer rounds, but it delays every retry after a lost message, and one late round would still be final |
+| **Retry a `TIMEOUT` while every replica has answered within 15 s** | It changes only calls that would otherwise fail. An outage is reported as before, and the deadline of 60 s remains |
+
+`StarvedClientTest` holds a client's packets for 5 s at a time, with 100 ms between the stalls, for 30 s. Before the change 9 of 600 sets failed, and after it none.
+The failure needs retries that meet the start of a stall: stalls of 2, 3, 4, 6, 7 or 8 s caused none, and neither did the first attempt, random delays of up to 4 s.
+A starved client of a group that has also lost a replica still fails after 15 s, and so does a table or queue call whose one round trip takes that long.
+
+## The tail of single nodes
+
+The new controller had kept the cause. A node's signal had 1.5 times a margin of max(1 ms, 20% of the node's own p99), whatever the clients' latency was.
+It now has at least the smallest margin of the clients' operation types, and the permitted rise of its run-queue wait grows with that margin above 3 ms. Clients with a p99 of at most 5 ms change neither.
+
+`SlowNodeBudgetTest` has 48 nodes with 3 ms of their own, 96 shards, and clients with a p99 of 145 ms. The least time is 120 s.
+
+| One node is 20 or 25 times as sensitive in its | Before: total; last 2% of the rows, s | After |
+|---|---|---|
+| Latency, or run-queue wait: one run of each | 1,145; 373 and 1,127; 420 | 128; 3 and 128; 2 |
+
+A node that would add 240 ms is still held at 29 ms, and the other shards keep the maximum. The test's first bound was one margin, which those 29.5 ms missed; it is now the 1.5 margins that a node is given.
+
+The controller's cost was measured with three signals for each node, two shards for each node, harmless work and a node latency that scatters by 30% a second. One run, on two shared cores:
+
+| Shards | End of a window: median; longest, ms | All budgets, ms | Heap, MB | Shards below half of the maximum: before; after |
+|---|---|---|---|---|
+| 288 | 8; 24 | 0.3 | 8 | 1.8%; 0 |
+| 2,000 | 35; 111 | 2.0 | 54 | 2.6%; 0 |
+| 4,000 | 62; 128 | 3.3 | 109 | 2.7%; 0 |
+
+The cost is linear. It is paid once a second on the leader's event loop, so with thousands of shards it would show in a switch delay of 250 ms. The leases' scheduler was not measured at those sizes.
+
+## The questions for the second runs
+
+The controller has changed since, and has run on one machine only. So `twelfth-scale` comes first again.
+
+1. On 27 machines: does the timeline still pass? Which signals limit the budget in the rollout and in the conversion's first minute, and does the rate reach a twelfth of 7 million rows/s?
+2. On 250 machines, only if that run has no error: does the full size pass? Do the last 2% of the rows take under a tenth of the time, and does the default budget reach 7 million rows/s within the p99 limit?
 
 ## Large fleets on 12 shared cores
 
@@ -164,10 +212,3 @@ Two further changes were measured together. A probe starts 90 ms after a check, 
 - Asking an unused alternate would have undone a safeguard, which `oneLateLinkCheckCallsNoAlternateRelay` showed: one slow node makes every process do a handshake.
 - The 5,791 ms had a Fence stage of 2,289 ms after a Confirm stage of 2,005. The 4,708 ms had one of 1,838 ms in which no link was awaited, so the likely cause is a paused leader of a shard.
   Two whole pauses leave 1 s for three checks and the adoption.
-
-## The questions for the second runs
-
-The controller has changed since, and has run on one machine only. So `twelfth-scale` comes first again.
-
-1. On 27 machines: does the timeline still pass? Which signals limit the budget in the rollout and in the conversion's first minute, and does the rate reach a twelfth of 7 million rows/s?
-2. On 250 machines, only if that run has no error: does the full size pass? Do the last 2% of the rows take under a tenth of the time, and does the default budget reach 7 million rows/s within the p99 limit?
