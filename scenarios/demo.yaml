@@ -1,4 +1,5 @@
 # The scenario of `phasegate demo`: three releases under load, with one node of each kind killed.
+# One process of the first release is paused until after the contract, and the stores refuse its writes.
 extends: [common/light-fleet.yaml, common/two-cores.yaml]
 
 data:
@@ -7,6 +8,11 @@ data:
 fleet:
   web: {service: web, processes: 2}
   worker: {service: worker}
+  paused:
+    service: web
+    staleWritesPerSecond: 100
+    traffic:
+      - {dataset: listings, operation: table_write, ratePerSecond: $writesPerSecond}
 
 timeline:
   - load: {release: v1}
@@ -14,9 +20,10 @@ timeline:
   - stage: baseline
   - sleep: 4s
   - stage: change
-  # The change waits until no process lacks the new codecs.
+  - pause: paused
+  # The change waits until each process has the new codecs or is evicted.
   - start: {formats: $formats, version: 2, holds: [before_backfill]}
-  - deploy: {release: v1-v2, batchSize: 2}
+  - deploy: {targets: [web, worker], release: v1-v2, batchSize: 2}
   - waitForPhase: {formats: $formats, phase: migrating}
   - promote: {formats: $formats}
   - kill: [leader, table-1, queue-1, cache-1]
@@ -26,11 +33,14 @@ timeline:
   - contract: {formats: $formats}
   - waitForPhase: {formats: $formats, phase: stable}
   - expectRefused: v1
-  - deploy: {release: v2}
+  - startStaleWrites: paused
+  - resume: paused
+  - deploy: {targets: [web, worker], release: v2}
   - stage: verification
   - stop: applications
   - drain: {release: v2}
   - verify: {release: v2}
 
 expectedMinimums:
-  faultCount: 4
+  faultCount: 5
+  staleWriteAttemptCount: 1

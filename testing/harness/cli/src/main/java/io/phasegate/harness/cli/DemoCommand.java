@@ -11,7 +11,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Changes three formats on a temporary 12-node cluster, under load, while nodes are killed.")
+        "Changes three formats on a temporary 12-node cluster, under load, while nodes are killed and a process is paused.")
 final class DemoCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private RunOptions options;

@@ -65,9 +65,10 @@ final class FleetActions {
   record StartStaleWrites(@JsonValue Targets targets) implements Action.WithApplications {
     @Override
     public void run(Branch branch) throws InterruptedException {
-      branch
-          .getFleet()
-          .sendLine(targets.selectInstances(branch), ProcessProtocol.START_STALE_WRITES);
+      List<String> instances = targets.selectInstances(branch);
+      branch.printProgress(
+          "Starting writes with a stale epoch in " + RunLog.abbreviateNames(instances));
+      branch.getFleet().sendLine(instances, ProcessProtocol.START_STALE_WRITES);
     }
   }
 
