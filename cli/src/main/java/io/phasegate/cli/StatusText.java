@@ -61,7 +61,7 @@ final class StatusText {
     addSection(lines, "Formats", formatVersions(status.getCommittedState(), selectedFormat));
     for (ChangeStatus change : status.getChangesList()) {
       lines.add("");
-      lines.add(ChangePhases.describePhase(change.getChange()));
+      lines.add(ChangePhases.describePhase(change));
       addIndentedLines(lines, formatProgress(change));
       if (change.hasForecast()) {
         addIndentedLines(lines, List.of(formatForecast(change.getForecast())));

@@ -68,12 +68,13 @@ final class WaitCommand extends OperatorCommand {
       ChangeStatus status = pollStatus(admin, format).map(this::selectChange).orElse(null);
       if (status != null) {
         Change change = status.getChange();
-        if (hasReachedPhase(change, expectedPhase)) {
-          printResult(status, List.of(ChangePhases.describePhase(change)));
+        if (hasReachedPhase(change, expectedPhase)
+            && !(expectedPhase == Phase.STABLE && ChangePhases.isDroppingColumns(status))) {
+          printResult(status, List.of(ChangePhases.describePhase(status)));
           return ExitCode.SUCCESS;
         }
         if (change.getPhase() != reportedPhase) {
-          printProgress(ChangePhases.describePhase(change));
+          printProgress(ChangePhases.describePhase(status));
         }
         reportedPhase = change.getPhase();
         blockers = status.getBlockersList();

@@ -13,6 +13,7 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -192,6 +193,34 @@ class SqlTableChangeTest {
     cluster.nodes.runSuccessfully("apply --revert-window 0s --service shop " + jar);
     cluster.executeSql("DROP VIEW titles");
     waitForColumns("id", "brand", "model", "cents");
+  }
+
+  @Test
+  void showsStableOnlyOnceOldColumnsAreDropped() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    applyBuild(RENAMED);
+    try (Connection report = DriverManager.getConnection(cluster.server.getUri())) {
+      PostgresCluster.executeSql(report, "BEGIN; LOCK products IN ACCESS SHARE MODE");
+      cluster.nodes.runSuccessfully("contract products");
+      assertThat(waitForStatus("STABLE|dropping the old columns")).startsWith("dropping");
+      waitForStatus("not confirmed; table=products: retrying after");
+
+      cluster.nodes.stopNode("coordinator-1");
+      cluster.nodes.startNode("coordinator-1");
+      cluster.nodes.runSuccessfully("wait products --until migrated");
+      assertThat(waitForStatus("STABLE|dropping the old columns")).startsWith("dropping");
+      assertThat(cluster.nodes.runCommand("wait products --until stable --timeout 1s").toString())
+          .contains("did not reach phase=STABLE");
+    }
+
+    cluster.nodes.runSuccessfully("wait products --until stable");
+
+    assertThat(
+            cluster.executeSql(
+                "SELECT jsonb_exists(to_jsonb(p), 'title') FROM products p WHERE id = 1"))
+        .containsExactly("f");
+    assertThat(cluster.nodes.runSuccessfully("status")).contains("v1 -> v2: STABLE");
   }
 
   @Test

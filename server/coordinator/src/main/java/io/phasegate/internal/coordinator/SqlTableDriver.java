@@ -46,6 +46,11 @@ final class SqlTableDriver {
 
   private record Outcome(Target target, Blocker blocker) {}
 
+  /**
+   * In {@code generation}, the store has dropped the columns of the versions below {@code version}.
+   */
+  private record Contract(long generation, int version) {}
+
   private final LeaderTerm term;
   private final @Nullable SchemaStore store;
   private final BackfillService backfill;
@@ -57,6 +62,7 @@ final class SqlTableDriver {
   private final Map<String, Target> idleTargets = new HashMap<>();
 
   private final Map<String, Outcome> outcomes = new TreeMap<>();
+  private final Map<String, Contract> contracts = new HashMap<>();
 
   SqlTableDriver(LeaderTerm term, Stores stores, BackfillService backfill) {
     this.term = term;
@@ -66,22 +72,23 @@ final class SqlTableDriver {
 
   /** Starts a call for each table that has work and no call in progress. Idempotent. */
   void advanceTables() {
-    term.getState()
-        .getSteps()
-        .getCompletedState()
+    FleetState fleet = term.getState().getSteps().getCompletedState();
+    contracts.keySet().retainAll(fleet.getFormatsMap().keySet());
+    fleet
         .getFormatsMap()
         .forEach(
             (table, state) -> {
               if (state.getSqlTable() && store != null) {
-                Target target = getTarget(term.getState().getSteps().getCompletedState(), table);
+                Target target = getTarget(fleet, table);
                 if (!target.equals(idleTargets.get(table)) && activeTables.add(table)) {
                   callStore(store, table, target);
                 }
                 if (backfillingTables.contains(table)) {
                   backfill.keepStoreBudget();
                 }
-                if (isUnverified(table) && verifyingTables.add(table)) {
-                  verifyTable(store, table);
+                if ((isUnverified(table) || awaitsContract(table, state.getLiveVersions(0)))
+                    && verifyingTables.add(table)) {
+                  verifyTable(store, table, target);
                 }
               }
             });
@@ -95,12 +102,40 @@ final class SqlTableDriver {
         .contains(table);
   }
 
-  /** All SQL waits for this proof, so it is independent of the steps, which can fail or block. */
-  private void verifyTable(SchemaStore tableStore, String table) {
+  /** Returns whether the predecessor of {@code version} is fenced, and may still have columns. */
+  private boolean awaitsContract(String table, int version) {
+    FleetState fleet = term.getState().getSteps().getCompletedState();
+    FormatState state = fleet.getFormatsOrDefault(table, FormatState.getDefaultInstance());
+    Contract contract = contracts.get(table);
+    int contractedVersion =
+        contract != null && contract.generation() == Generations.getGeneration(fleet.getEpoch())
+            ? contract.version()
+            : 1;
+    return state.getSqlTable()
+        && version > contractedVersion
+        && version <= state.getLiveVersions(0);
+  }
+
+  private void recordContract(String table, Target target, AdvanceColumnsResponse report) {
+    int version =
+        report.getVersion() == 0 ? target.state().getLiveVersions(0) : report.getVersion() - 1;
+    contracts.put(table, new Contract(target.generation(), version));
+  }
+
+  /**
+   * All SQL waits for this proof, and {@code status} for the report of a contract. So both are
+   * independent of the steps, which can fail or block.
+   */
+  private void verifyTable(SchemaStore tableStore, String table, Target target) {
     CompletableFuture.completedFuture(
             AdvanceColumnsRequest.newBuilder().setFormat(table).setReportOnly(true).build())
         .thenCompose(tableStore::advanceColumns)
-        .thenComposeAsync(response -> recordProofs(table, response), term)
+        .thenComposeAsync(
+            response -> {
+              recordContract(table, target, response);
+              return recordProofs(table, response);
+            },
+            term)
         .whenCompleteAsync(
             (unused, error) ->
                 term.schedule(
@@ -134,6 +169,19 @@ final class SqlTableDriver {
         : createProgress(table, "waiting for a step of the fleet");
   }
 
+  private Blocker describeContract(String table) {
+    Outcome outcome = outcomes.get(table);
+    return Blocker.newBuilder()
+        .setKind(Blocker.Kind.COLUMNS)
+        .setReason(
+            "the drop of the old columns is not confirmed"
+                + (outcome == null ? "" : "; " + outcome.blocker().getReason()))
+        .setNextAction(
+            "remove the cause; after a lock timeout, end the long transactions that use table=%s, its foreign keys or its sequence"
+                .formatted(table))
+        .build();
+  }
+
   /** Adds the progress and the failures of the tables to {@code status}. */
   FleetStatus.Builder addProgress(FleetStatus.Builder status) {
     Set<String> pendingTables = new HashSet<>();
@@ -144,6 +192,9 @@ final class SqlTableDriver {
           && term.getState().getSteps().isSqlTable(table)) {
         change.addBlockers(describePreparation(table));
         pendingTables.add(table);
+      } else if (change.getChange().getPhase() == Phase.STABLE
+          && awaitsContract(table, change.getChange().getTargetVersion())) {
+        change.addBlockers(describeContract(table));
       }
     }
     outcomes.forEach(

@@ -5,6 +5,7 @@ import io.phasegate.protocol.ColumnChange;
 import io.phasegate.protocol.FormatState;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** What makes the stored changes of a SQL table match its state in the fence. Does no I/O. */
 sealed interface ColumnStep {
@@ -85,6 +86,23 @@ sealed interface ColumnStep {
         .filter(StoredColumnChange::isReady)
         .flatMap(change -> findAttempt(state, change).stream())
         .toList();
+  }
+
+  /** Returns the lowest version whose predecessor is fenced and still has its columns, or 0. */
+  static int findUncontractedVersion(FormatState state, List<StoredColumnChange> stored) {
+    int contractedVersion =
+        stored.stream()
+            .filter(change -> change.stage() == StoredColumnChange.Stage.CONTRACTED)
+            .mapToInt(StoredColumnChange::getVersion)
+            .max()
+            .orElse(0);
+    // A restored database can lack a change of the state, or have an older one.
+    return IntStream.concat(
+            stored.stream().mapToInt(StoredColumnChange::getVersion),
+            state.getColumnChangesList().stream().mapToInt(ColumnChange::getVersion))
+        .filter(version -> version > contractedVersion && version <= state.getLiveVersions(0))
+        .min()
+        .orElse(0);
   }
 
   private static Optional<ColumnChange> findAttempt(FormatState state, StoredColumnChange stored) {

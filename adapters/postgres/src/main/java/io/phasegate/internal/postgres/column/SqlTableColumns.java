@@ -59,10 +59,11 @@ public record SqlTableColumns(Database database) {
         .setLiveVersionsReady(
             snapshot.areVersionsReady(
                 Catalog.getLiveVersions(snapshot.fence(), request.getFormat())));
-    Optional<ColumnStep> step =
-        request.getReportOnly()
-            ? Optional.empty()
-            : snapshot.findNextStep(pipeline, request.getMaxVersion());
+    if (request.getReportOnly()) {
+      response.setVersion(snapshot.findUncontractedVersion());
+      return Optional.empty();
+    }
+    Optional<ColumnStep> step = snapshot.findNextStep(pipeline, request.getMaxVersion());
     if (step.isEmpty()) {
       return Optional.empty();
     }

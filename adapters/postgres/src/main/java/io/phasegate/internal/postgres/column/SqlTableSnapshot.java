@@ -53,6 +53,10 @@ public record SqlTableSnapshot(String format, List<StoredColumnChange> stored, F
     return ColumnStep.listReadyChanges(getState(), stored);
   }
 
+  int findUncontractedVersion() {
+    return getState().getSqlTable() ? ColumnStep.findUncontractedVersion(getState(), stored) : 0;
+  }
+
   boolean areVersionsReady(List<Integer> versions) {
     return listReadyChanges()
         .containsAll(

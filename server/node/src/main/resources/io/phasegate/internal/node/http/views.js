@@ -113,7 +113,7 @@ function createChange(status, state, samples) {
   const title = createElement("h2", "", format, createText("versions", direction));
   const note = createNote(describePhase(status.change) + describeRollback(status.change, state));
   const details = isFinished(status)
-    ? []
+    ? createBlockers(status.blockers)
     : [createElement("p", "", describeForecast(status.forecast)), note, ...createProgress(status, samples), ...createBlockers(status.blockers)];
   return createElement("section", "change", createRow(title, createPhases(phase)), details);
 }
