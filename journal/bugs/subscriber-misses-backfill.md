@@ -41,7 +41,17 @@ One rule covers the contract, the rollback, the removal of a failed attempt, and
 `subscriber-keeps-rolled-back-values`: the backfill skips a row whose new values are all NULL, so a subscriber kept what it had from a rolled-back attempt. A contracted column whose name returns has the same effect.
 Updating every row of every published table would make the most common change, a nullable column, rewrite the table. Instead each drop of a published column is recorded in `removed_published_columns`, and only a column of such a name gets the full backfill.
 It has one pass, because nothing marks a row whose NULL was sent. Selecting rows by the age of `xmin` was rejected: the transaction that adds the column gets its ID before its lock, and a frozen row's ID wraps around.
-Mapped columns have no such record.
+
+**Mapped columns** had no such record. Their conversion updates every row, but builds use the column from the expand step on, so a subscriber showed the former values until the backfill's end.
+
+| Option | Result |
+|---|---|
+| Update every row before the expand step | A second backfill, inside a step's confirmation, without a budget. Not built. |
+| Set the column to NULL in the rollback's conversion | Free for a rollback, but each write would have to do it too, and it does not help a contracted column. Not built. |
+| A statement in the publication's comment | It stays there, and would also cover the next rollback |
+| **Record the drop, and refuse the name until the operator has cleared the subscribers and deleted the record** | Chosen. A column that was NULL in every row is not recorded, so a change that is rolled back before its switch can be repeated as before |
+
+A published column that is obsolete but not yet dropped is refused too, because the expand step would drop and add it in one transaction. A drop by an earlier release has no record.
 
 **What stays.** A column that is added to a list after its change has ended has no earlier values at the subscriber, as with any column.
 
@@ -49,4 +59,4 @@ Mapped columns have no such record.
 A comment now accepts the new tables. Accepting them without one was rejected: a PostgreSQL subscriber would stop at the first heartbeat, and its slot would retain the log until someone noticed.
 The first advice for such a subscriber, to load a dump of the schema, failed in a test: the migrations write columns that a later one drops.
 
-**Tests.** `PublicationTest`, with a real subscriber; `ColumnMappingTest.publishesNewColumnsOfReplacedOneFromTheirCreation`.
+**Tests.** `PublicationTest`, with a real subscriber; `ColumnMappingTest.publishesNewColumnsOfReplacedOneFromTheirCreation` and `refusesNameOfDroppedColumnUntilSubscribersHaveClearedIt`.

@@ -54,6 +54,9 @@ class ColumnMappingTest extends TableFixture {
   private static final Envelope NEW_CART =
       createEnvelope(2, "{\"cents\":150,\"first\":\"Ada\",\"labels\":[\"new\"],\"last\":\"King\"}");
 
+  private static final String PUBLISH_ALL_COLUMNS =
+      "CREATE PUBLICATION cdc FOR TABLE carts; COMMENT ON PUBLICATION cdc IS 'phasegate: subscribers have carts(*)'";
+
   private CompletableFuture<Empty> sendBaseline(Map<Integer, Map<String, Column>> versions) {
     return getStore()
         .baselineTable(
@@ -314,6 +317,50 @@ class ColumnMappingTest extends TableFixture {
     executeSql(comment.formatted("id"));
     awaitResult(getStore().cleanUpVersions(FORMAT));
     assertThat(listColumns()).doesNotContain("cents");
+  }
+
+  @Test
+  void refusesNameOfDroppedColumnUntilSubscribersHaveClearedIt() throws SQLException {
+    executeSql(PUBLISH_ALL_COLUMNS);
+    migrateToSecondVersion();
+    raiseFence(4, 1, 1, 2);
+    convertRows(4, NEW_CART, OLD_CART);
+    executeSql("CREATE VIEW amounts AS SELECT cents FROM carts");
+    raiseFence(5, 1, 1);
+    assertThatThrownBy(this::prepareSecondVersion)
+        .hasMessageContaining("the obsolete column=last_name is published");
+    executeSql("DROP VIEW amounts");
+    awaitResult(getStore().cleanUpVersions(FORMAT));
+
+    for (String column : List.of("First Name", "cents", "last_name")) {
+      String confirmation =
+          "DELETE FROM phasegate.removed_published_columns WHERE table_name = E'\"public\".\"carts\"' AND column_name = E'%s'"
+              .formatted(column);
+      assertThatThrownBy(this::prepareSecondVersion).hasMessageContaining(confirmation);
+      assertThat(listColumns()).doesNotContain(column);
+      executeSql(confirmation);
+    }
+
+    prepareSecondVersion();
+    assertThat(listColumns()).contains("cents");
+  }
+
+  @Test
+  void reusesNameOfPublishedColumnThatHadNoValue() throws SQLException {
+    executeSql(PUBLISH_ALL_COLUMNS);
+    awaitResult(sendBaseline(Map.of(1, OLD_COLUMNS, 2, NEW_COLUMNS)));
+    raiseFence(2, 1, 1, 2);
+    raiseFence(3, 1, 1);
+    awaitResult(getStore().cleanUpVersions(FORMAT));
+    assertThat(listColumns()).doesNotContain("cents");
+
+    prepareSecondVersion();
+
+    assertThat(listColumns()).contains("cents");
+  }
+
+  private void prepareSecondVersion() {
+    awaitResult(getStore().prepareVersions(FORMAT, List.of(1, 2)));
   }
 
   @AfterEach

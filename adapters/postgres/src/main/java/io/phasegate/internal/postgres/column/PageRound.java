@@ -143,7 +143,9 @@ record PageRound(
         percentDone.get(0),
         pacing,
         keyColumns,
-        !new RemovedPublishedColumns(pipeline, table).listReusedColumns(change.plan()).isEmpty());
+        !new RemovedPublishedColumns(pipeline, table)
+            .listReusedColumns(ColumnPlan.listNames(change.plan().added()))
+            .isEmpty());
   }
 
   /** Fails the transaction if the table has a file with pages that the stage has not visited. */

@@ -2,6 +2,7 @@ package io.phasegate.internal.postgres.table;
 
 import io.phasegate.internal.postgres.column.ColumnDependent;
 import io.phasegate.internal.postgres.column.NameCaptures;
+import io.phasegate.internal.postgres.column.RemovedPublishedColumns;
 import io.phasegate.internal.postgres.column.RowTypeUsers;
 import io.phasegate.internal.postgres.jdbc.Pipeline;
 import io.phasegate.internal.postgres.jdbc.Sql;
@@ -97,6 +98,13 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
                     List.of(Collections.min(liveVersions)), List.of(getFencedVersions().get(0)))
                 .keySet()));
     problems.addAll(publications.listDropBlockers(droppedColumns));
+    problems.addAll(
+        new RemovedPublishedColumns(pipeline, mapping.toTableName()).listRefusals(added));
+    for (String column : publications.listSentColumns(getReusedColumns(liveVersions))) {
+      problems.add(
+          "the obsolete column=%s is published, and must be dropped before its name is used again; see `phasegate status`"
+              .formatted(column));
+    }
     return problems;
   }
 
@@ -196,8 +204,7 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
     Set<String> columns =
         new TreeSet<>(mapping.subtractColumns(getFencedVersions(), writtenVersions).keySet());
     columns.addAll(definition.obsoleteColumns());
-    columns.retainAll(
-        catalog.columnsByFormat().getOrDefault(mapping.format(), TableColumns.NONE).notNullNames());
+    columns.retainAll(getExistingColumns().notNullNames());
     if (!columns.isEmpty()) {
       TableDdl.addAlteration(
           pipeline,
@@ -216,10 +223,9 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
         || catalog.drainedFence().getEpoch() < catalog.getFence().getEpoch()) {
       return;
     }
+    Publications publications = Publications.load(pipeline, mapping.toTableName());
     List<String> problems =
-        new ArrayList<>(
-            Publications.load(pipeline, mapping.toTableName())
-                .listDropBlockers(definition.obsoleteColumns()));
+        new ArrayList<>(publications.listDropBlockers(definition.obsoleteColumns()));
     ColumnDependent.listDependents(pipeline, mapping.toTableName(), definition.obsoleteColumns())
         .stream()
         .filter(
@@ -230,6 +236,10 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
         .forEach(dependent -> problems.add(dependent.describeDependency() + ", which is obsolete"));
     TableProperties.checkProblems(ErrorCode.FAILED_PRECONDITION, mapping, problems);
     addRowCheck(definition.obsoleteColumns());
+    publications.listSentColumns(definition.obsoleteColumns()).stream()
+        .filter(getExistingColumns().types()::containsKey)
+        .forEach(
+            new RemovedPublishedColumns(pipeline, mapping.toTableName())::addInsertionIfFilled);
     TableDdl.addAlteration(
         pipeline,
         mapping,
@@ -280,6 +290,10 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
     List<Integer> versions =
         Catalog.getLiveVersions(catalog.getFence(), definition.mapping().format());
     return versions.isEmpty() ? List.of(definition.mapping().baselineVersion()) : versions;
+  }
+
+  private TableColumns getExistingColumns() {
+    return catalog.columnsByFormat().getOrDefault(definition.mapping().format(), TableColumns.NONE);
   }
 
   private Map<String, String> getMissingColumns(List<Integer> liveVersions) {
