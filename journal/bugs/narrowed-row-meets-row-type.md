@@ -49,6 +49,13 @@ a function shifted the rows of a narrowed `DECLARE CURSOR`, and a derived table 
 
 A copy that outlives the change has a stale column, and a view over `*` holds the contract, as in 0.3.0. `f(row)` with a polymorphic function of the user sees every column again, because its body may need the type.
 
+## Rows in `CASE` and in a subquery's column
+
+`RowUses` took both for a use of the row type, so `json_agg(t)` over `(SELECT s.id, i AS item ...) t` had the other version's columns. It now follows a branch to its `CASE`, and a subquery's or WITH query's column
+to every use of its label and of that query's rows, of which the strictest counts. It follows one level only, and no column alias, `DISTINCT` or set operator; those rows stay whole as before.
+
+A function's result was not built. It must be evaluated once, which needs a subquery around the call. That changes the meaning of a set-returning function and of an argument such as `count(*)`, and the server rejects only the first.
+
 ## What stays
 
 A serialized row has no type, so no rule can tell which version's keys a stored text has. A copy is narrowed if its rows can depend on the hidden columns: with column aliases, a position
