@@ -74,6 +74,11 @@ If that member leaves before the entry is applied, the leader logs the whole req
 
 These are CPU times of three alternating runs on a busy machine. The rest of the replay checks the admission of each process again.
 
+## The first gated migration
+
+Version 2 adds a sequence and replaces functions. Each upgrade also recreated the schema's triggers and defaults, under exclusive locks on five tables. That was harmless while an upgrade needed a stop. Beside applications, it blocks every call and can deadlock with a transaction that has written
+`commit_guards` and then enqueues. The trial migration below had passed, so this was found by reading. Those statements now run only for a schema from before the gate (`SchemaMigratorTest.appliesGatedScriptsWhileTransactionWritesEveryTable`).
+
 ## Wrong guesses
 
 - I checked the version inside `Admission`. By then an evicted node's registration had already cleared its termination.
@@ -84,7 +89,7 @@ These are CPU times of three alternating runs on a busy machine. The rest of the
 ## Results
 
 `rolling-upgrade` passed at full size on ten shared cores: 3.5 million records, 36 node restarts, 5.9 million operations, no error or violation, and a finalization of 0.5 s. Those cores were saturated, so its latencies show nothing.
-Version 2 has no migration, so the PostgreSQL and Redis variant ran at full size on a copy with a trial one, which adds a column to `phasegate.control`: 2.4 million operations, no error, and a finalization of 0.95 s.
+Version 2 had no migration then, so the PostgreSQL and Redis variant ran at full size on a copy with a trial one, which adds a column to `phasegate.control`: 2.4 million operations, no error, and a finalization of 0.95 s.
 
 With that migration, an old application that started during a coordinator outage only timed out, because the schema's check failed with another code than `NOT_ADMITTED`. It now has that code.
 An old process that meets a later schema before it has read the fence is refused, but stays ready until it reaches the coordinator.

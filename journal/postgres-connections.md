@@ -77,3 +77,20 @@ A script call costs Redis about 230 µs under this load, and a round has 6,300.
 
 One run of b590dafe on an otherwise almost idle machine failed too, so sharing a core was not the whole cause. It switched 2.6 s after the expand step, continued through the restart, and converted every format in 149 s.
 The contract then waited for the whole timeout of 180 s, while applications were reported as partitioned from the table and the queue. The workers used 4 to 5 cores meanwhile. The pooler was not profiled in that run.
+
+## Do timeouts multiply the checks?
+
+That was the guess for the stalled contract. Reading the code refutes it:
+
+- `ExternalLinks` keeps one query in progress for each server. A check's timeout only ends the report, and a later check joins the pending query. The query is repeated only after an error, or after 5 s without an answer.
+- The leader issues one check every 3 s once the server is slow, and a failed decision asks for no further one.
+- `PARTITIONED` in `status` is no verdict that could persist. With checks 3 s apart, it is shown for each member whose latest query missed the timeout of 1 s, and the next pass removes it.
+
+What remains is that one check must pass on all 2,100 members within 900 ms. The pooler serves its clients in order, so that needs a standing queue of under about 500 ms, and consumers that work off a backlog are a closed loop that keeps it longer.
+This was not measured in the failed run. No fix was built:
+
+| Option | Why not |
+|---|---|
+| Date the evidence by the answer's arrival | It proves only the direction from the server at that time, so a one-way partition could be older than the promised second |
+| Count any recent call as evidence | Sound if dated by its start, but it waits in the same queue, and idle members have none |
+| Let consumers stop receiving while their process's check is overdue | The likeliest fix, at the cost of seconds of latency for handlers in each step. Only the full scenario could show that it suffices |

@@ -57,7 +57,14 @@ The same tester reinserted a `citext` key in another case (`reinserted-key-in-ot
 |---|---|
 | The type's hash function for every key | `bigint` folds its halves, and `numeric` ignores the sign, so a row could get another's values. Not built. |
 | Search the stored keys with the index's operator | Exact for every type, but a scan of `deleted_rows` takes predicate locks, which the single `INSERT ... ON CONFLICT` avoids. Not built. |
-| **A canonical text for the index's operator class** | Chosen: `numeric`, floating point, `interval`, `timestamptz` and `character`, and a 64-bit hash for a string type of an extension or a nondeterministic collation. A container of those is still compared as text. |
+| **A canonical text for the index's operator class** | Chosen: `numeric`, floating point, `interval`, `timestamptz` and `character`, and a 64-bit hash for a string type of an extension or a nondeterministic collation. |
+
+**Fifth attempt.** An array, range, composite or `jsonb` key was still compared as text, so `{1.0}` and `{1.00}` were two rows. `format_canonical_key` now builds the expression recursively from the type.
+It keeps what the type's equality keeps: an array's bounds, a range's inclusivity, and the difference between a NULL element and one whose fields are NULL. The text of `jsonb` is canonical except for trailing zeros, which one regular expression removes outside strings.
+An index with another operator class than the default, such as `record_image_ops`, is compared as before.
+
+The function changes at `upgrade finalize`, possibly between a transaction's `DELETE` and its `INSERT`. Their keys would then differ even for the same text, so a transaction that has cached a query of the earlier function keeps that notation.
+Locking `deleted_rows` in the migration was rejected: a trigger computes its key before it waits for that lock.
 
 **Limit.** After the `DELETE` has committed, nothing links a later row to it.
 

@@ -170,6 +170,34 @@ class SqlTransactionTest {
     waitUntil(() -> cluster.executeSql("TABLE phasegate.changed_rows").isEmpty());
   }
 
+  @Test
+  void keepsLastvalThroughJoinedCalls() throws Exception {
+    // The messages are sent with the commit, after which a pooler can change the session.
+    cluster.executeSql(
+        """
+        CREATE TABLE receipts (id int GENERATED ALWAYS AS IDENTITY (START -9 MINVALUE -9), last_value bigint);
+        CREATE FUNCTION store_lastval() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN UPDATE receipts SET last_value = lastval(); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER store_lastval AFTER INSERT ON receipts INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION store_lastval()
+        """);
+    Queue<Item> queue = client.getQueue(JOBS, "lastval");
+    // A queue's first message passes through the outbox, which uses no sequence.
+    queue.enqueue(new Item("first")).getOrThrow();
+    assertThat(drainQueue(queue)).containsExactly("first");
+    joinTransaction();
+    executeSql(connection, "INSERT INTO receipts DEFAULT VALUES");
+
+    items.put("1", new Item("library")).getOrThrow();
+    assertThatThrownBy(() -> items.putIfRevision("1", new Item("stale"), 0).getOrThrow())
+        .hasMessageContaining("CONFLICT");
+    queue.enqueue(new Item("second")).getOrThrow();
+    connection.commit();
+
+    assertThat(cluster.executeSql("SELECT last_value FROM receipts")).containsExactly("-9");
+    assertThat(drainQueue(queue)).containsExactly("second");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void commitsOrRollsBackSqlAndLibraryWritesTogether(boolean commits) throws Exception {

@@ -62,6 +62,22 @@ class BaselineTest extends TableFixture {
   }
 
   @Test
+  void keepsLastvalOfRoleWithoutAccessToSchema() throws SQLException {
+    executeSql(
+        """
+        CREATE SEQUENCE public.ids START 7000; ALTER TABLE carts ALTER id SET DEFAULT nextval('ids');
+        GRANT USAGE ON SCHEMA public TO pg_monitor; GRANT ALL ON carts, ids TO pg_monitor
+        """);
+    awaitResult(getStore().baselineTable(MAPPING));
+
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      TestDatabase.executeSql(
+          connection, "SET ROLE pg_monitor; INSERT INTO carts (shop, body) VALUES ('a', '1')");
+      assertThat(TestDatabase.executeSql(connection, "SELECT lastval()")).containsExactly("7000");
+    }
+  }
+
+  @Test
   void readsExistingRowsWithoutRewritingThem() throws SQLException {
     List<String> storage = executeSql(STORAGE_QUERY);
 

@@ -179,13 +179,24 @@ class HiddenColumnTest extends SqlTableFixture {
     "real, 0, -0, 1",
     "interval, 1 day, 24 hours, 25 hours",
     "bpchar, a, 'a ', A",
-    "timestamptz, 2020-01-01 00:00+00, 2020-01-01 01:00+01, 2020-01-01 00:00+01"
+    "timestamptz, 2020-01-01 00:00+00, 2020-01-01 01:00+01, 2020-01-01 00:00+01",
+    "numeric[], '{1.0,NULL}', '{1.00,NULL}', '{-1.0,NULL}'",
+    "amount[], '{{1.0},{2}}', '{{1},{2.0}}', '{1.0,2}'",
+    "varchar[] COLLATE caseless, {Ann}, {ann}, {anne}",
+    "numrange, '[1.0,2)', '[1,2.00)', '[1.0,2]'",
+    "tstzmultirange, '{[2020-01-01 00:00+00,)}', '{[2020-01-01 01:00+01,)}', {}",
+    "line_key, '(Ann,{1.0},small)', '(ann,{1},small)', '(Ann,{1.0},large)'",
+    "line_key[], '{\"(a,{1.0},)\"}', '{\"(A,{1},)\"}', '{\"(a,{10},)\"}'",
+    "line_key[], '{\"(,,)\"}', '{\"(,,)\"}', {NULL}",
+    "jsonb, '{\"a\": [10.0, 0.050]}', '{\"a\": [10, 0.05]}', '{\"a\": [1, 0.05]}'",
+    "jsonb, '[\"\\\"1.0\", 2.0]', '[\"\\\"1.0\", 2]', '[\"\\\"1\", 2]'"
   })
   void recognizesEqualKeyInOtherNotation(String type, String key, String equalKey, String otherKey)
       throws Exception {
     executeSql(
         """
         CREATE EXTENSION citext; CREATE DOMAIN amount AS numeric;
+        CREATE TYPE size AS ENUM ('small', 'large'); CREATE TYPE line_key AS (name citext, element numeric[], size size);
         CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
         CREATE TABLE items (id %s, title text, PRIMARY KEY (id) INCLUDE (title))
         """
@@ -198,6 +209,22 @@ class HiddenColumnTest extends SqlTableFixture {
             .formatted(otherKey, equalKey));
     assertThat(executeSql("SELECT (title, note) FROM items ORDER BY title"))
         .containsExactly("(equal,gift)", "(other,)");
+  }
+
+  @Test
+  void keepsNotationOfKeysInTransactionThatSpansUpgrade() throws Exception {
+    executeSql("CREATE TABLE items (id numeric[] PRIMARY KEY)");
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "INSERT INTO items VALUES ('{1.0}', 'gift')");
+    // The entry of the DELETE and the cached query are those of cluster version 1.
+    executeTransaction(
+        1,
+        """
+        SET LOCAL phasegate.key_query = '1.5:1{note}'; DELETE FROM items;
+        SELECT phasegate.store_deleted_row('items'::regclass, '1({1.0})', '{former}');
+        INSERT INTO items VALUES ('{1.0}')
+        """);
+    assertThat(executeSql("SELECT note FROM items")).containsExactly("former");
   }
 
   @Test

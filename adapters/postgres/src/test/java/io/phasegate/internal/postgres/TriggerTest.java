@@ -61,6 +61,22 @@ class TriggerTest extends TableFixture {
   }
 
   @Test
+  void keepsLastvalThroughEdit() throws SQLException {
+    baselineAndEnforceCarts(CARTS + "CREATE SEQUENCE public.ids START 7000");
+
+    executeSql(
+        """
+                DO $$ BEGIN
+                  PERFORM nextval('ids'), phasegate.start_edit(''), phasegate.start_early_recording();
+                  INSERT INTO carts VALUES (lastval(), '1');
+                  INSERT INTO carts VALUES (lastval() + 1, '1');
+                END $$
+                """);
+
+    assertThat(executeSql("SELECT id FROM carts")).containsExactlyInAnyOrder("7000", "7001");
+  }
+
+  @Test
   void refusesEditOfPayloadInAnotherVersionThanItNames() throws SQLException {
     baselineAndEnforceCarts(
         "CREATE TABLE carts (id text PRIMARY KEY, body jsonb, note text, raw json DEFAULT '\"\\u0000\"')");

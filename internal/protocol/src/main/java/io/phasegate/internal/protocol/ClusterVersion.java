@@ -13,7 +13,12 @@ public enum ClusterVersion {
   INITIAL(1),
 
   /** The coordinator logs a registration without the capabilities that a member already has. */
-  REGISTRATION_REFERENCES(2);
+  REGISTRATION_REFERENCES(2),
+
+  /**
+   * PostgreSQL's triggers keep {@code lastval()}, and compare keys that are containers by value.
+   */
+  POSTGRES_KEY_FUNCTIONS(2);
 
   private final int number;
 

@@ -38,6 +38,7 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         direction text[];
         current_default text;
         default_value text;
+        call_stack text;
         has_written_value boolean;
         is_moved boolean := false;
         is_consistent boolean;
@@ -284,11 +285,14 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
           """
           IF NEW.%1$s::text IS NOT NULL AND NEW.%1$s::text IS DISTINCT FROM %2$s::text AND NOT %3$s THEN
             current_default := phasegate.get_column_default(TG_RELID, %4$s);
-            EXECUTE format('SELECT CAST(%%s AS %%s)::text', coalesce(nullif(current_default, ''), 'NULL'), %5$s)
-              INTO default_value;
-            IF NEW.%1$s::text IS DISTINCT FROM default_value
-                AND NOT phasegate.has_volatile_default_value(TG_RELID, %4$s) THEN
-              PERFORM phasegate.refuse_inserted_column(TG_RELID, %4$s, current_default, writer_version);
+            IF phasegate.has_volatile_default_value(TG_RELID, %4$s) THEN
+              %6$s
+            ELSE
+              EXECUTE format('SELECT CAST(%%s AS %%s)::text', coalesce(nullif(current_default, ''), 'NULL'), %5$s)
+                INTO default_value;
+              IF NEW.%1$s::text IS DISTINCT FROM default_value THEN
+                PERFORM phasegate.refuse_inserted_column(TG_RELID, %4$s, current_default, writer_version);
+              END IF;
             END IF;
           END IF;
           """
@@ -297,7 +301,8 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
                   column.definition().castDefault(),
                   ColumnGroup.formatAreCurrent(List.of(column)),
                   SqlNames.quoteLiteral(column.name()),
-                  SqlNames.quoteLiteral(column.definition().type())));
+                  SqlNames.quoteLiteral(column.definition().type()),
+                  UnusedSequenceValues.formatInvalidation(column)));
       code.append(column.formatAssignment()).append('\n');
     }
     return code.append("END IF;").toString();

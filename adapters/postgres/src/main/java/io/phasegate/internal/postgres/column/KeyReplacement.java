@@ -25,7 +25,7 @@ record KeyReplacement(List<Column> columns, List<ForeignKey> unvalidatedKeys) {
       END IF;
       """;
 
-  /** The second branch is for a default that a migration has set during the change. */
+  /** The later branches are for a default that a migration has set during the change. */
   private static final String DEFAULT_TEMPLATE =
       """
       IF NEW.%1$s IS NULL AND NEW.%2$s IS NULL THEN
@@ -33,6 +33,26 @@ record KeyReplacement(List<Column> columns, List<ForeignKey> unvalidatedKeys) {
         NEW.%2$s := NEW.%1$s;
       ELSIF NEW.%2$s IS NULL AND writer_version >= %4$d AND phasegate.get_column_default(TG_RELID, %5$s) <> '' THEN
         NEW.%2$s := NEW.%1$s;
+      ELSIF NEW.%1$s IS NULL AND writer_version < %4$d AND phasegate.get_column_default(TG_RELID, %6$s) <> '' THEN
+        NEW.%1$s := NEW.%2$s;
+      END IF;
+      """;
+
+  /**
+   * If a migration has given both columns the same default, the successor draws last, so currval
+   * returns its value. A call stack of several lines is that of an INSERT in a function, whose
+   * column list the client's statement does not show.
+   */
+  private static final String TWO_DEFAULTS_TEMPLATE =
+      """
+      IF writer_version < %4$d AND NEW.%1$s::text <> NEW.%2$s::text COLLATE "C" THEN
+        GET DIAGNOSTICS call_stack = PG_CONTEXT;
+        IF strpos(call_stack, chr(10)) = 0
+            AND phasegate.get_column_default(TG_RELID, %5$s) = phasegate.get_column_default(TG_RELID, %6$s)
+            AND phasegate.has_volatile_default_value(TG_RELID, %5$s)
+            AND phasegate.has_volatile_default_value(TG_RELID, %6$s) THEN
+          NEW.%1$s := NEW.%2$s;
+        END IF;
       END IF;
       """;
 
@@ -68,10 +88,9 @@ record KeyReplacement(List<Column> columns, List<ForeignKey> unvalidatedKeys) {
    */
   String formatGeneration(int version) {
     return columns.stream()
-        .filter(column -> column.identity() || !column.volatileDefault().isEmpty())
         .map(
             column ->
-                (column.identity() ? IDENTITY_TEMPLATE : DEFAULT_TEMPLATE)
+                getTemplate(column)
                     .formatted(
                         SqlNames.quoteName(column.name()),
                         SqlNames.quoteName(column.successor()),
@@ -80,6 +99,13 @@ record KeyReplacement(List<Column> columns, List<ForeignKey> unvalidatedKeys) {
                         SqlNames.quoteLiteral(column.name()),
                         SqlNames.quoteLiteral(column.successor())))
         .collect(Collectors.joining());
+  }
+
+  private static String getTemplate(Column column) {
+    if (column.identity()) {
+      return IDENTITY_TEMPLATE;
+    }
+    return (column.volatileDefault().isEmpty() ? "" : DEFAULT_TEMPLATE) + TWO_DEFAULTS_TEMPLATE;
   }
 
   List<String> listDefaultRemovals(TableName table) {

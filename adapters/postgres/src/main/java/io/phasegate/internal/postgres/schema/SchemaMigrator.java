@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.postgres.jdbc.Pipeline;
 import io.phasegate.internal.postgres.jdbc.Sql;
+import io.phasegate.internal.protocol.ClusterVersion;
 import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,36 +32,39 @@ public record SchemaMigrator(
    */
   static final SchemaMigrator CURRENT =
       new SchemaMigrator(
-          Stream.of(
-                  // Release 0.1.0
-                  "initial.sql",
-                  // Release 0.2.0
-                  "functions-only.sql",
-                  "row-triggers.sql",
-                  "functions-only.sql",
-                  "announced-sessions.sql",
-                  "deliveries.sql",
-                  "removed-queues.sql",
-                  "recovery.sql",
-                  "sql-commits.sql",
-                  "column-changes.sql",
-                  // Release 0.3.0
-                  "column-conversion.sql",
-                  "database-checks.sql",
-                  "early-recording.sql",
-                  "retained-markers.sql",
-                  // Unreleased
-                  "functions-only.sql",
-                  "failover.sql",
-                  "keyless-rows.sql",
-                  "removed-columns.sql",
-                  "outbox-writers.sql")
-              .map(name -> readScript("migrations/" + name))
-              .toList(),
-          List.of(
-              "SET LOCAL check_function_bodies = off",
-              readScript("functions.sql"),
-              readScript("function-users.sql")));
+              Stream.of(
+                      // Release 0.1.0
+                      "initial.sql",
+                      // Release 0.2.0
+                      "functions-only.sql",
+                      "row-triggers.sql",
+                      "functions-only.sql",
+                      "announced-sessions.sql",
+                      "deliveries.sql",
+                      "removed-queues.sql",
+                      "recovery.sql",
+                      "sql-commits.sql",
+                      "column-changes.sql",
+                      // Release 0.3.0
+                      "column-conversion.sql",
+                      "database-checks.sql",
+                      "early-recording.sql",
+                      "retained-markers.sql",
+                      // Unreleased
+                      "functions-only.sql",
+                      "failover.sql",
+                      "keyless-rows.sql",
+                      "removed-columns.sql",
+                      "outbox-writers.sql")
+                  .map(name -> readScript("migrations/" + name))
+                  .toList(),
+              List.of(
+                  "SET LOCAL check_function_bodies = off",
+                  readScript("functions.sql"),
+                  readScript("function-users.sql")))
+          .addGatedScript(
+              ClusterVersion.POSTGRES_KEY_FUNCTIONS.getNumber(),
+              readScript("migrations/last-values.sql"));
 
   SchemaMigrator(List<String> scripts, List<String> functionScripts) {
     this(scripts, functionScripts, List.of());

@@ -70,7 +70,7 @@ final class RecordRepair {
     Pipeline pipeline = session.pipeline();
     Sql keyCondition = table.matchKey(locator.key());
     Revisions.addKeyAllocation(
-        pipeline,
+        session,
         List.of(
             RowWrite.newBuilder().setFormat(request.getFormat()).setKey(locator.key()).build()));
     pipeline.addCondition(

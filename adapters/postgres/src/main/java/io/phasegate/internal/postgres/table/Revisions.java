@@ -2,6 +2,8 @@ package io.phasegate.internal.postgres.table;
 
 import io.phasegate.internal.postgres.jdbc.Pipeline;
 import io.phasegate.internal.postgres.jdbc.Sql;
+import io.phasegate.internal.postgres.store.FencedSession;
+import io.phasegate.internal.protocol.ClusterVersion;
 import io.phasegate.protocol.RowWrite;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -40,11 +42,12 @@ public final class Revisions {
   }
 
   /** Locks the keys of {@code writes}. After the commit, the result holds the revision. */
-  public static List<Long> addKeyAllocation(Pipeline pipeline, List<RowWrite> writes) {
+  public static List<Long> addKeyAllocation(FencedSession session, List<RowWrite> writes) {
+    Pipeline pipeline = session.pipeline();
     List<String> formats = writes.stream().map(RowWrite::getFormat).toList();
     boolean isLarge = writes.size() > MAX_KEY_LOCK_COUNT;
     if (isLarge && !pipeline.isNested()) {
-      return addFormatAllocation(pipeline, formats.stream());
+      return addFormatAllocation(session, formats.stream());
     }
     pipeline.addStatement(
         Sql.of(
@@ -66,23 +69,38 @@ public final class Revisions {
             "SELECT phasegate.lock_keys($1, $2)",
             Sql.bindLongs(locks.stream().map(KeyLock::keyId).toList()),
             Sql.bindLongs(locks.stream().map(KeyLock::batchId).toList())));
-    return addNextRevision(pipeline);
+    return addNextRevision(session);
   }
 
   /** Locks every key of {@code formats}. After the commit, the result holds the revision. */
-  static List<Long> addFormatAllocation(Pipeline pipeline, Stream<String> formats) {
-    pipeline.addStatement(
-        Sql.of(
-            "SELECT pg_advisory_xact_lock(unnest($1))", bindLockIds(FORMAT_LOCK_PREFIX, formats)));
-    return addNextRevision(pipeline);
+  static List<Long> addFormatAllocation(FencedSession session, Stream<String> formats) {
+    session
+        .pipeline()
+        .addStatement(
+            Sql.of(
+                "SELECT pg_advisory_xact_lock(unnest($1))",
+                bindLockIds(FORMAT_LOCK_PREFIX, formats)));
+    return addNextRevision(session);
   }
 
   /** Replaces the transaction's revision. After the commit, the result holds the new one. */
-  static List<Long> addNextRevision(Pipeline pipeline) {
-    return pipeline.addQuery(
-        Sql.of(
-            "SELECT set_config('phasegate.revision', nextval('phasegate.revisions')::text, true)::bigint"),
-        row -> row.getLong(1));
+  static List<Long> addNextRevision(FencedSession session) {
+    return session
+        .pipeline()
+        .addQuery(
+            Sql.of(
+                "SELECT set_config('phasegate.revision', $1::text, true)::bigint",
+                createAllocation(session)),
+            row -> row.getLong(1));
+  }
+
+  /** Returns the expression for a new revision. It keeps an application's {@code lastval()}. */
+  static Sql createAllocation(FencedSession session) {
+    return Sql.of(
+        session.pipeline().isNested()
+                && ClusterVersion.POSTGRES_KEY_FUNCTIONS.isActive(session.catalog().getFence())
+            ? "phasegate.allocate_revision()"
+            : "nextval('phasegate.revisions')");
   }
 
   /** Unlike {@code String.hashCode}, it is rarely equal for similar short keys. */

@@ -93,7 +93,7 @@ record RowWrites(FencedSession session) {
     Map<Integer, Boolean> existenceByIndex = readRowExistence(request);
     // Otherwise the server plans each statement with an array parameter again in every commit.
     pipeline.addSetting("plan_cache_mode", "force_generic_plan");
-    List<Long> revision = Revisions.addKeyAllocation(pipeline, request.getWritesList());
+    List<Long> revision = Revisions.addKeyAllocation(session, request.getWritesList());
     if (attemptCount > 1) {
       for (RowWrite write : request.getWritesList()) {
         RecordTable table = session.getRowTable(write.getFormat());
@@ -103,16 +103,17 @@ record RowWrites(FencedSession session) {
                 table.name(),
                 table.matchKey(write.getKey())));
       }
-      revision = Revisions.addNextRevision(pipeline);
+      revision = Revisions.addNextRevision(session);
       pipeline.addSetting("phasegate.rows_locked", "on");
     }
     if (request.getSkippedRevisionCount() > 0) {
       // With the one that is already allocated, this many are skipped.
       pipeline.addStatement(
           Sql.of(
-              "SELECT count(nextval('phasegate.revisions')) FROM generate_series(2, $1)",
+              "SELECT count($1) FROM generate_series(2, $2)",
+              Revisions.createAllocation(session),
               request.getSkippedRevisionCount()));
-      revision = Revisions.addNextRevision(pipeline);
+      revision = Revisions.addNextRevision(session);
     }
     if (request.hasMarker()) {
       Inbox.addMarker(pipeline, request);
@@ -151,8 +152,7 @@ record RowWrites(FencedSession session) {
           table.prepareWrite(
               session.pipeline(), request.getRowsList().stream().map(Row::getEnvelope));
     }
-    List<Long> revision =
-        Revisions.addFormatAllocation(session.pipeline(), Stream.of(request.getFormat()));
+    List<Long> revision = Revisions.addFormatAllocation(session, Stream.of(request.getFormat()));
     Sql insertion =
         Sql.of(
             """

@@ -19,6 +19,7 @@ import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -240,6 +241,27 @@ class SchemaMigratorTest extends TableFixture {
           .hasMessageContainingAll(
               "NOT_ADMITTED", "this build supports version=" + previous.scripts().size());
     }
+  }
+
+  @Test
+  void appliesGatedScriptsWhileTransactionWritesEveryTable() throws SQLException {
+    SchemaMigrator current = SchemaMigrator.CURRENT;
+    int ungatedCount = current.getRequiredVersion(ClusterVersions.SUPPORTED.getMinVersion());
+    migrateSchema(
+        new SchemaMigrator(current.scripts().subList(0, ungatedCount), current.functionScripts()));
+    String tableNames =
+        executeSql(
+                "SELECT string_agg('phasegate.' || tablename, ', ') FROM pg_tables WHERE schemaname = 'phasegate'")
+            .get(0);
+    try (Connection writer = POSTGRES.database.openConnection();
+        Statement statement = writer.createStatement()) {
+      statement.execute("BEGIN; LOCK " + tableNames + " IN ROW EXCLUSIVE MODE");
+
+      migrateSchema(current);
+    }
+
+    assertThat(executeSql(VERSION_QUERY))
+        .containsExactly(Integer.toString(current.scripts().size()));
   }
 
   /** An upgrade does not check the bodies, because it creates the functions in any order. */

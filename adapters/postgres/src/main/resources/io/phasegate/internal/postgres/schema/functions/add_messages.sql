@@ -12,6 +12,8 @@ DECLARE
   direct_producer_id CONSTANT bigint := ~128;
   enqueue_time timestamptz := phasegate.lock_local_queue(epoch, cluster_id);
   sequences bigint[];
+  former_value bigint;
+  unused text;
 BEGIN
   -- For one message, a loop costs a third less than a statement with unnest.
   FOR i IN 1..cardinality(formats) LOOP
@@ -21,6 +23,7 @@ BEGIN
     WHERE format = formats[i] AND queue = queues[i];
   END LOOP;
   IF enqueue_time IS NOT NULL THEN
+    former_value := phasegate.find_last_value();
     FOR i IN 1..cardinality(formats) LOOP
       sequences[i] := nextval('phasegate.direct_message_sequence');
       INSERT INTO phasegate.messages (producer_id, producer_sequence, format, queue, ready_at, payload,
@@ -29,6 +32,7 @@ BEGIN
         enqueue_time + greatest(delays_millis[i], min_delay_millis) * interval '1 millisecond',
         payloads[i], versions[i], residual_lists[i], residual_version_lists[i]::integer[]);
     END LOOP;
+    unused := phasegate.restore_last_value(former_value);
     IF min_delay_millis > 0 THEN
       -- For record_change.
       PERFORM set_config('phasegate.direct_sequences', sequences::text, true);

@@ -28,6 +28,6 @@ BEGIN
         column_name, TG_TABLE_NAME, TG_ARGV[0];
     END IF;
   END LOOP;
-  NEW.phasegate_revision := nextval('phasegate.revisions');
+  NEW.phasegate_revision := phasegate.allocate_revision();
   RETURN NEW;
 END $$;

@@ -5,13 +5,16 @@
 CREATE OR REPLACE FUNCTION phasegate.find_key_query(table_id oid, hidden_names text[]) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
-  prefix text := concat(date_part('epoch', statement_timestamp()), ':', table_id, hidden_names);
   cached text := current_setting('phasegate.key_query', true);
+  -- A transaction that has used this function before cluster version 2 has stored containers as text.
+  marker text := CASE WHEN cached ~ '^[0-9]' THEN '' ELSE 'canonical:' END;
+  prefix text := concat(marker, date_part('epoch', statement_timestamp()), ':', table_id, hidden_names);
 BEGIN
   IF starts_with(cached, prefix) IS NOT TRUE THEN
     cached := set_config('phasegate.key_query', concat(prefix,
       (SELECT format('SELECT ROW(%s)::text, %s',
-          string_agg(phasegate.format_canonical_value(format('($1).%I', attname), class_id, collation_id), ', ' ORDER BY attnum),
+          string_agg(CASE marker WHEN '' THEN phasegate.format_canonical_value(format('($1).%I', attname), class_id, collation_id)
+            ELSE phasegate.format_canonical_key(format('($1).%I', attname), atttypid, class_id, collation_id) END, ', ' ORDER BY attnum),
           CASE WHEN indimmediate THEN 'false' ELSE format('$2 AND (SELECT count(*) > 1 FROM %s WHERE %s)', table_id::regclass,
             string_agg(format('%1$I %2$s ($1).%1$I', attname,
               (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_opclass c

@@ -14,7 +14,7 @@ BEGIN
     RETURN;
   END IF;
   IF change_id IS NULL THEN
-    change_id := set_config('phasegate.change_id', nextval('phasegate.revisions')::text, true);
+    change_id := set_config('phasegate.change_id', phasegate.allocate_revision()::text, true);
   ELSE
     row_count := current_setting('phasegate.changed_row_count');
   END IF;

@@ -21,7 +21,7 @@ BEGIN
     PERFORM set_config('phasegate.commit_check', 'early', true);
   END IF;
   label := set_config('phasegate.marker_id', coalesce(
-    nullif(current_setting('phasegate.marker_id', true), ''), nextval('phasegate.revisions')::text), true);
+    nullif(current_setting('phasegate.marker_id', true), ''), phasegate.allocate_revision()::text), true);
   -- SET CONSTRAINTS ALL DEFERRED can have undone an earlier call.
   EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', constraint_names);
   RETURN label;

@@ -13,5 +13,5 @@ BEGIN
   END IF;
   PERFORM phasegate.check_table_versions();
   RETURN set_config('phasegate.marker_id', coalesce(
-    nullif(current_setting('phasegate.marker_id', true), ''), nextval('phasegate.revisions')::text), true);
+    nullif(current_setting('phasegate.marker_id', true), ''), phasegate.allocate_revision()::text), true);
 END $$;

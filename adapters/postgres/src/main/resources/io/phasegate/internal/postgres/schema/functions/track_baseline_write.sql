@@ -9,7 +9,7 @@ BEGIN
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
   IF coalesce(current_setting('phasegate.epoch', true), '') = '' THEN
-    NEW.phasegate_revision := nextval('phasegate.revisions');
+    NEW.phasegate_revision := phasegate.allocate_revision();
   END IF;
   RETURN NEW;
 END $$;
