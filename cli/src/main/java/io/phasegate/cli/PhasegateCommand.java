@@ -63,6 +63,8 @@ public final class PhasegateCommand {
           EnforceCommand.class,
           SqlCommand.class,
           CacheCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           ReplicaCommand.class,
           CompletionCommand.class,
           ClusterCommand.class,

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.Address;
 import io.phasegate.harness.servers.FreePorts;
+import io.phasegate.internal.consensus.BackupMethods;
 import io.phasegate.internal.consensus.RaftMethods;
 import io.phasegate.internal.consensus.protocol.GroupRequest;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
@@ -42,6 +43,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends privileged requests to a TLS cluster with the certificate of each role. */
 class CertificateRolesTest {
@@ -235,6 +238,22 @@ class CertificateRolesTest {
 
   private static Address getAddress(TestCluster testCluster, String nodeId) {
     return ClusterNode.getNode(testCluster.config, nodeId).config().address();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator-1", "table-1", "queue-1"})
+  void onlyOperatorTakesBackup(String nodeId) {
+    for (RpcMethod<?, ?> method :
+        List.of(
+            BackupMethods.OPEN_EXPORT,
+            BackupMethods.POLL_EXPORT,
+            BackupMethods.READ_CHUNK,
+            BackupMethods.CLOSE_EXPORT,
+            BackupMethods.PAUSE_APPENDS,
+            BackupMethods.RESUME_APPENDS)) {
+      assertOtherRolesDenied(
+          Role.OPERATOR, nodeId, withEmptyRequest(method), Empty.getDefaultInstance());
+    }
   }
 
   @Test

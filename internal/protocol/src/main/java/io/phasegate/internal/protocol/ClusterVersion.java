@@ -18,7 +18,10 @@ public enum ClusterVersion {
   /**
    * PostgreSQL's triggers keep {@code lastval()}, and compare keys that are containers by value.
    */
-  POSTGRES_KEY_FUNCTIONS(2);
+  POSTGRES_KEY_FUNCTIONS(2),
+
+  /** Coordinator, table and queue nodes have the methods of {@code phasegate backup}. */
+  ONLINE_BACKUP(2);
 
   private final int number;
 

@@ -13,6 +13,11 @@ public interface Disk {
   /** Opens {@code file} for reading and writing, and creates it and its parents if absent. */
   DiskFile openFile(Path file);
 
+  /** Opens {@code file}, which must exist, and needs no permission to write it. */
+  default DiskFile openReadOnly(Path file) {
+    return openFile(file);
+  }
+
   /** Creates {@code directory} and its parents if absent. */
   void createDirectories(Path directory);
 
@@ -46,7 +51,7 @@ public interface Disk {
 
   /** Returns the contents of {@code file}, which must exist. */
   default ByteString readFile(Path file) {
-    try (DiskFile input = openFile(file)) {
+    try (DiskFile input = openReadOnly(file)) {
       return input.read(0, Math.toIntExact(input.getSize()));
     }
   }

@@ -26,6 +26,7 @@ import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.spi.CachePrimaries;
 import io.phasegate.protocol.PrimaryGrant;
 import io.phasegate.protocol.StoreKind;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -108,6 +109,11 @@ public final class CoordinatorNode implements NodeService {
         .toBuilder()
         .setLayoutProvisional(steps.isLayoutProvisional())
         .build();
+  }
+
+  /** Returns the directory of the replica's state machine. */
+  public static Path getStateDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("coordinator");
   }
 
   /** Starts a replica on the system's disk. Closing it closes {@code stores}. */

@@ -84,7 +84,9 @@ final class Replica implements CommandLog {
             GROUP_ID,
             context.cluster().coordinator().nodes(),
             new HeapStateMachine<>(
-                disk, context.getDataDirectory().resolve("coordinator"), replicatedState),
+                disk,
+                CoordinatorNode.getStateDirectory(context.getDataDirectory()),
+                replicatedState),
             this::handleLeadershipChange);
   }
 

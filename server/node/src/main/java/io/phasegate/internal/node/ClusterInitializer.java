@@ -7,7 +7,11 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.internal.consensus.RaftHost;
 import io.phasegate.internal.consensus.SystemDisk;
+import io.phasegate.internal.consensus.protocol.BackupManifest;
+import io.phasegate.internal.node.backup.BackupDirectory;
+import io.phasegate.internal.node.backup.NodeRestorer;
 import io.phasegate.internal.rpc.tls.CertificateAuthority;
+import io.phasegate.internal.runtime.Disk;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
@@ -19,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Prepares the files of a new or reconfigured cluster. */
+/** Prepares the files of a new, restored or reconfigured cluster. */
 public final class ClusterInitializer {
   /** Lists the IDs of the nodes that the cluster has had. Releases 0.1 and 0.2 left it empty. */
   private static final String MARKER_FILE_NAME = ".initialized";
@@ -43,10 +47,7 @@ public final class ClusterInitializer {
    */
   public static boolean initializeNodes(ClusterConfig cluster, List<ClusterNode> nodes)
       throws IOException {
-    Path tlsDirectory = cluster.tlsDirectory();
-    if (tlsDirectory != null) {
-      CertificateAuthority.createCertificates(tlsDirectory);
-    }
+    createMissingCertificates(cluster);
     Path markerFile = Files.createDirectories(cluster.dataDirectory()).resolve(MARKER_FILE_NAME);
     if (Files.exists(markerFile)) {
       return false;
@@ -58,6 +59,34 @@ public final class ClusterInitializer {
     }
     writeMarker(cluster, List.of(), ClusterNode.listNodes(cluster));
     return true;
+  }
+
+  /**
+   * Fills the empty data directories of {@code nodes} from a backup, and creates missing
+   * certificates. A refusal changes nothing.
+   */
+  public static BackupManifest restoreNodes(
+      ClusterConfig cluster, List<ClusterNode> nodes, Path backupDirectory) throws IOException {
+    Disk disk = new SystemDisk();
+    List<ClusterNode> durableNodes =
+        nodes.stream().filter(node -> node.kind().isDurable()).toList();
+    durableNodes.forEach(node -> NodeRestorer.checkEmpty(cluster, node, disk));
+    NodeRestorer restorer = new NodeRestorer(cluster, new BackupDirectory(disk, backupDirectory));
+    createMissingCertificates(cluster);
+    writeMarker(cluster, List.of(), ClusterNode.listNodes(cluster));
+    for (ClusterNode node : durableNodes) {
+      OwnerOnlyFiles.createDirectory(cluster.dataDirectory().resolve(node.getId()));
+      restorer.restoreNode(node, disk);
+      new IdentityFile(cluster, node).confirmIdentity(restorer.getManifest().getCluster().getId());
+    }
+    return restorer.getManifest();
+  }
+
+  private static void createMissingCertificates(ClusterConfig cluster) throws IOException {
+    Path tlsDirectory = cluster.tlsDirectory();
+    if (tlsDirectory != null) {
+      CertificateAuthority.createCertificates(tlsDirectory);
+    }
   }
 
   /**

@@ -1,7 +1,11 @@
 package io.phasegate.internal.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.internal.consensus.SystemDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -24,6 +28,19 @@ public final class OwnerOnlyFiles {
     if (Files.notExists(file)) {
       Files.createFile(file, PosixFilePermissions.asFileAttribute(FILE_MODE));
     }
+  }
+
+  /** Durably creates {@code directory} with mode 0700, unless it exists. */
+  public static void createDirectory(Path directory) throws IOException {
+    if (Files.isDirectory(directory)) {
+      return;
+    }
+    try {
+      new SystemDisk().createDirectories(directory);
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+    Files.setPosixFilePermissions(directory, DIRECTORY_MODE);
   }
 
   /** Restricts the existing data and log of a node whose {@link PidFile} this process holds. */

@@ -110,7 +110,9 @@ public final class AttachmentFiles implements AutoCloseable {
     for (Map.Entry<Long, Integer> extent : listExtents(attachments)) {
       long fileId = extent.getKey();
       readFrames(fileId, 0, extent.getValue());
-      disk.linkFile(getPath(directory, fileId), getPath(snapshotDirectory, fileId));
+      if (!disk.exists(getPath(snapshotDirectory, fileId))) {
+        disk.linkFile(getPath(directory, fileId), getPath(snapshotDirectory, fileId));
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import io.phasegate.internal.consensus.protocol.Entry;
 import io.phasegate.internal.consensus.protocol.LogPosition;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.internal.rpc.Priority;
+import io.phasegate.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -35,6 +36,7 @@ final class Leader<R> {
   private final int term;
   private final RequestQueues<R> requests;
   private final Map<String, FollowerReplicator> feeds = new LinkedHashMap<>();
+  private final AppendPause pause;
   private @Nullable List<CommandQueue.Proposal<R>> proposalsInFlight = List.of();
   private List<ReadQueue.Read<?>> readsInFlight = List.of();
   private @Nullable CompletableFuture<Void> nextEmptyEntry;
@@ -57,6 +59,7 @@ final class Leader<R> {
     this.engine = engine;
     this.term = engine.getTerm();
     this.requests = requests;
+    this.pause = new AppendPause(group.host().environment());
     this.targetLeaderId = group.getPreferredLeaderId();
     updateFeeds(group.log().getLastIndex() - 1, group.log().getLastIndex());
   }
@@ -112,6 +115,29 @@ final class Leader<R> {
     nextEmptyEntry = emptyEntry;
     serveRequests();
     return emptyEntry;
+  }
+
+  /** Appends no further entry until {@link #resumeAppends}, or until the pause expires. */
+  void pauseAppends(long pauseId) {
+    if (!established) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE, "the leader has committed no entry in term=" + term);
+    }
+    pause.begin(pauseId);
+  }
+
+  /**
+   * Ends a pause, and returns the last entry before it. Completes only after a later commit, which
+   * proves that this entry is committed, and that no other leader committed one during the pause.
+   */
+  CompletableFuture<LogPosition> resumeAppends(long pauseId) {
+    pause.end(pauseId);
+    LogPosition position =
+        LogPosition.newBuilder()
+            .setTerm(term)
+            .setIndex(group.log().getCommitIndex() + (proposalsInFlight == null ? 0 : 1))
+            .build();
+    return commitEmptyEntry().thenApply(unused -> position);
   }
 
   /**
@@ -281,7 +307,7 @@ final class Leader<R> {
 
   private void appendEntry() {
     appendScheduled = false;
-    if (stopped || transferring || isDraining()) {
+    if (stopped || transferring || isDraining() || pause.isActive()) {
       return;
     }
     List<CommandQueue.Proposal<R>> proposals = requests.takeBatch();

@@ -78,6 +78,12 @@ public final class LocalReplicas<T extends LocalReplicas.OpenReplica> {
     this.opener = opener;
   }
 
+  /** Returns the directory of the state machine of one assignment. */
+  public static Path getDirectory(Path parentDirectory, int groupId, long assignmentId) {
+    return parentDirectory.resolve(
+        assignmentId == 0 ? Integer.toString(groupId) : groupId + "-" + assignmentId);
+  }
+
   /** Returns a view of the open replicas by group ID. Thread-safe. */
   public Map<Integer, T> getReplicas() {
     return Collections.unmodifiableMap(replicas);
@@ -151,9 +157,9 @@ public final class LocalReplicas<T extends LocalReplicas.OpenReplica> {
           placement.getVersion());
       return;
     }
-    String name = assignmentId == 0 ? Integer.toString(groupId) : groupId + "-" + assignmentId;
+    Path directory = getDirectory(parentDirectory, groupId, assignmentId);
     try {
-      replicas.put(groupId, opener.openReplica(groupId, placement, parentDirectory.resolve(name)));
+      replicas.put(groupId, opener.openReplica(groupId, placement, directory));
     } catch (UncheckedIOException e) {
       if (!host.isStarted()) {
         throw e;

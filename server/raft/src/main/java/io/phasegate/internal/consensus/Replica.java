@@ -12,6 +12,8 @@ import io.phasegate.internal.consensus.protocol.ReplicaReport;
 import io.phasegate.internal.consensus.protocol.SnapshotManifest;
 import io.phasegate.protocol.ErrorCode;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ final class Replica<R>
   private final StateApplier<R> applier;
   private final FailureHandler failures;
   private final SnapshotExporter exporter;
+  private final List<BackupExport> backupExports = new ArrayList<>();
   private final SnapshotInstaller installer;
   private final ReplicaRole<R> role;
   private final MessageRouter router;
@@ -304,6 +307,15 @@ final class Replica<R>
     return exporter.readChunk(request);
   }
 
+  /** Starts a snapshot, and keeps the later entries until the export has copied them. */
+  BackupExport openBackupExport(long exportId) {
+    role.requireLeader();
+    BackupExport export = new BackupExport(group, applier, exportId);
+    backupExports.add(export);
+    export.whenEnded().thenRunAsync(() -> backupExports.remove(export), group.loop());
+    return export;
+  }
+
   /** Returns whether {@link #trustDisk} would start the group with no data. */
   boolean isWaitingWithoutLog() {
     return group.isVoter() && recovery.isWaitingWithoutLog();
@@ -342,7 +354,7 @@ final class Replica<R>
     applyCommittedEntries();
     publishReadiness();
     if (attachments != null && role.findEngine() != null && unreadyReason == null) {
-      attachments.collector().handleTick(findFollowerIndex());
+      attachments.collector().handleTick(findRetainedIndex());
     }
   }
 
@@ -353,7 +365,7 @@ final class Replica<R>
             unused -> {
               runOrStop(
                   () -> {
-                    long maxIndex = retainForFollowers ? findFollowerIndex() : Long.MAX_VALUE;
+                    long maxIndex = retainForFollowers ? findRetainedIndex() : Long.MAX_VALUE;
                     if (releasedSegment < segment && applier.releaseSegment(segment, maxIndex)) {
                       releasedSegment = segment;
                     }
@@ -526,10 +538,13 @@ final class Replica<R>
     role.updateRole();
   }
 
-  /** Returns the lowest index from which a live follower can still catch up from the log. */
-  private long findFollowerIndex() {
+  /** Returns the lowest index after which a live follower or a backup still needs the log. */
+  private long findRetainedIndex() {
     Leader<R> leader = role.findLeader();
     long result = Long.MAX_VALUE;
+    for (BackupExport export : backupExports) {
+      result = Math.min(result, export.getBaseIndex());
+    }
     for (String peerId : group.getMembers().getPeerIds()) {
       if (leader != null && !group.host().peerMonitor().isSuspected(peerId)) {
         long index =

@@ -1,23 +1,17 @@
 package io.phasegate.internal.consensus;
 
-import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.protocol.Chunk;
 import io.phasegate.internal.consensus.protocol.ChunkRequest;
-import io.phasegate.internal.consensus.protocol.SnapshotFile;
 import io.phasegate.internal.consensus.protocol.SnapshotManifest;
-import io.phasegate.internal.runtime.DiskFile;
 import io.phasegate.protocol.ErrorCode;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves a leader's snapshots, at most one for each peer. Confined to the group's loop. */
 final class SnapshotExporter {
-  static final int CHUNK_BYTES = 1 << 20;
   private static final int MAX_IDLE_TICKS = 100;
 
   private static final class Export {
@@ -67,7 +61,9 @@ final class SnapshotExporter {
         applier
             .writeSnapshot(directory)
             .thenApplyAsync(
-                unused -> builder.addAllFiles(listFiles(directory)).build(), host.backgroundPool())
+                unused ->
+                    builder.addAllFiles(SnapshotFiles.listFiles(host.disk(), directory)).build(),
+                host.backgroundPool())
             .thenApplyAsync(this::checkTerm, group.loop());
     exports.put(peerId, new Export(directory, manifest));
     exportedIndexes.put(peerId, applier.getAppliedIndex());
@@ -77,11 +73,12 @@ final class SnapshotExporter {
   CompletableFuture<Chunk> readChunk(ChunkRequest request) {
     Export export = exports.get(request.getGroup().getSenderId());
     if (export == null) {
-      throw createNotFoundException(request);
+      throw SnapshotFiles.createNotFoundException(request);
     }
     export.idleTickCount = 0;
     return export.manifest.thenApplyAsync(
-        manifest -> readFromFile(export.directory, manifest, request), host.backgroundPool());
+        manifest -> SnapshotFiles.readChunk(host.disk(), export.directory, manifest, request),
+        host.backgroundPool());
   }
 
   /** Deletes the snapshots that their peers have stopped reading. */
@@ -119,43 +116,7 @@ final class SnapshotExporter {
     return group.log().getTerm(applier.getAppliedIndex());
   }
 
-  private List<SnapshotFile> listFiles(Path directory) {
-    List<SnapshotFile> files = new ArrayList<>();
-    for (String name : host.disk().listNames(directory)) {
-      try (DiskFile file = host.disk().openFile(directory.resolve(name))) {
-        files.add(SnapshotFile.newBuilder().setName(name).setSize(file.getSize()).build());
-      }
-    }
-    return files;
-  }
-
-  private Chunk readFromFile(Path directory, SnapshotManifest manifest, ChunkRequest request) {
-    if (request.getSnapshotId() != manifest.getSnapshotId()
-        || Integer.compareUnsigned(request.getFileIndex(), manifest.getFilesCount()) >= 0) {
-      throw createNotFoundException(request);
-    }
-    SnapshotFile file = manifest.getFiles(request.getFileIndex());
-    if (Long.compareUnsigned(request.getOffset(), file.getSize()) > 0) {
-      throw createNotFoundException(request);
-    }
-    try (DiskFile input = host.disk().openFile(directory.resolve(file.getName()))) {
-      ByteString data = input.read(request.getOffset(), getChunkLength(file, request.getOffset()));
-      return Chunk.newBuilder().setData(data).setChecksum(Checksums.computeCrc32c(data)).build();
-    }
-  }
-
-  static int getChunkLength(SnapshotFile file, long offset) {
-    return (int) Math.min(CHUNK_BYTES, file.getSize() - offset);
-  }
-
   private void deleteFiles(Export export) {
     host.backgroundPool().execute(() -> host.disk().deleteRecursively(export.directory));
-  }
-
-  private static PhasegateException createNotFoundException(ChunkRequest request) {
-    return new PhasegateException(
-        ErrorCode.NOT_FOUND,
-        "no chunk has snapshotId=%x, fileIndex=%d, offset=%d"
-            .formatted(request.getSnapshotId(), request.getFileIndex(), request.getOffset()));
   }
 }

@@ -135,6 +135,11 @@ final class StateApplier<R> {
     return appliedIndex;
   }
 
+  /** Returns the lowest index that a snapshot of the present state reports. */
+  long getStateMachineIndex() {
+    return stateMachineIndex;
+  }
+
   /** Applies the committed entry at {@code index}, unless the state already contains it. */
   void applyEntry(long index, Consumer<R> resultConsumer) {
     if (index <= appliedIndex) {
@@ -217,6 +222,16 @@ final class StateApplier<R> {
   /** Writes a snapshot with at least the applied entries into {@code directory}. */
   CompletableFuture<?> writeSnapshot(Path directory) {
     return runInBackground(stateMachine.prepareSnapshot(directory));
+  }
+
+  /** Adds the files of {@code attachments} to the snapshot in {@code directory}. */
+  CompletableFuture<?> exportAttachments(List<Attachment> attachments, Path directory) {
+    return runInBackground(
+        () ->
+            stateMachine
+                .findAttachmentOwner()
+                .ifPresent(
+                    owner -> owner.getAttachmentFiles().exportFiles(attachments, directory)));
   }
 
   /** Replaces the state with a snapshot. No entry may be applied until the future completes. */

@@ -41,6 +41,11 @@ public final class SystemDisk implements Disk {
   }
 
   @Override
+  public DiskFile openReadOnly(Path file) {
+    return callUnchecked(file, () -> new ChannelFile(file, FileChannel.open(file, READ)));
+  }
+
+  @Override
   public void createDirectories(Path directory) {
     if (Files.isDirectory(directory)) {
       return;

@@ -73,7 +73,7 @@ final class PlacementService implements AutoCloseable {
             host,
             context.node().id(),
             disk,
-            context.getDataDirectory().resolve("shards"),
+            StoredPlacement.getShardsDirectory(context.getDataDirectory()),
             loop,
             opener);
     // A store of one replica has no moves.

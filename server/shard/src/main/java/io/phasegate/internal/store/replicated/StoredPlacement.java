@@ -15,6 +15,7 @@ import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +39,7 @@ public final class StoredPlacement {
   StoredPlacement(NodeContext context, StoreKind kind, Disk disk) {
     this.kind = kind;
     this.shardCount = context.cluster().getStore(kind).shardCount();
-    this.file = new ChecksummedFile(disk, context.getDataDirectory().resolve(FILE_NAME));
+    this.file = getFile(disk, context.getDataDirectory());
     this.knownPlacement = context.transport().getPlacement();
     PlacementMap map =
         file.readContents()
@@ -47,6 +48,22 @@ public final class StoredPlacement {
     placement = Placement.of(context.cluster()).merge(map);
     groupPlacements = convertShards(placement);
     knownPlacement.merge(map);
+  }
+
+  /** Stores {@code map} for the first start of the node of {@code dataDirectory}. */
+  public static void restoreMap(Disk disk, Path dataDirectory, PlacementMap map) {
+    if (map.getSerializedSize() > 0) {
+      getFile(disk, dataDirectory).replaceContents(map.toByteString());
+    }
+  }
+
+  /** Returns the parent of the directories of a node's replicas. */
+  public static Path getShardsDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("shards");
+  }
+
+  private static ChecksummedFile getFile(Disk disk, Path dataDirectory) {
+    return new ChecksummedFile(disk, dataDirectory.resolve(FILE_NAME));
   }
 
   Placement getPlacement() {

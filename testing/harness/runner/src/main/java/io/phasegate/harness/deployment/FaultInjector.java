@@ -11,6 +11,7 @@ import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.servers.ReplicatedRedis;
 import io.phasegate.harness.servers.StoreServer;
 import io.phasegate.harness.setup.PhasegateBuild;
+import io.phasegate.internal.node.ClusterInitializer;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.internal.node.NodeKind;
 import io.phasegate.internal.protocol.AdminCommand;
@@ -33,7 +34,9 @@ public final class FaultInjector {
     INTACT,
     EMPTY,
     /** The image from {@link FaultInjector#saveDisks}. */
-    OLD
+    OLD,
+    /** Restored from {@link Operator#createBackup}. */
+    BACKUP
   }
 
   private static final Duration GRANT_TIMEOUT = Duration.ofMinutes(1);
@@ -225,6 +228,13 @@ public final class FaultInjector {
       for (Instance node : nodes) {
         replaceDisk(node, disk);
       }
+    }
+    if (disk == DiskState.BACKUP) {
+      ClusterInitializer.restoreNodes(
+          cluster,
+          nodes.stream().map(node -> ClusterNode.getNode(cluster, node.name)).toList(),
+          operator.getBackupDirectory());
+      log.printProgress("The data directories are restored");
     }
     fleet.startInstances(instances);
     // The fault of a killed application never ends, because its successor has another name.

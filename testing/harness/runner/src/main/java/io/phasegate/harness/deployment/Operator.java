@@ -3,13 +3,17 @@ package io.phasegate.harness.deployment;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.internal.config.KnownPlacement;
 import io.phasegate.internal.config.PlacementEntries;
+import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.membership.ChangePhases;
+import io.phasegate.internal.node.backup.BackupDirectory;
+import io.phasegate.internal.node.backup.BackupDriver;
 import io.phasegate.internal.protocol.AddNodes;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.Change;
@@ -25,6 +29,7 @@ import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.netty.NettyTransport;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -98,6 +103,26 @@ public final class Operator implements AutoCloseable {
           .forEach(node -> command.addNodes(PlacementEntries.describeNode(store.getKey(), node)));
     }
     executeCommand(AdminCommand.newBuilder().setAddNodes(command));
+  }
+
+  /** Replaces the run's backup by one of the running cluster. */
+  public void createBackup() throws InterruptedException {
+    BackupDirectory directory = new BackupDirectory(new SystemDisk(), getBackupDirectory());
+    directory.disk().deleteRecursively(directory.path());
+    try (WorkerPool diskPool =
+            environment.createWorkerPool("backup", BackupDriver.DISK_THREAD_COUNT);
+        ChannelPool channels = new ChannelPool(transport)) {
+      awaitResult(
+          "the backup",
+          new BackupDriver(
+                  environment, channels, cluster, COMMAND_TIMEOUT, diskPool, log::printProgress)
+              .createBackup(directory));
+    }
+    log.printProgress("The backup is complete");
+  }
+
+  Path getBackupDirectory() {
+    return cluster.dataDirectory().resolveSibling("backup");
   }
 
   /** Returns the number of slots of each member, and updates {@link #getPlacement}. */

@@ -50,6 +50,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(name = "waitForPause", value = FaultActions.WaitForPause.class),
   @JsonSubTypes.Type(name = "resume", value = FaultActions.Resume.class),
   @JsonSubTypes.Type(name = "saveDisk", value = FaultActions.SaveDisk.class),
+  @JsonSubTypes.Type(name = "backUp", value = FaultActions.BackUp.class),
   @JsonSubTypes.Type(name = "jumpClock", value = FaultActions.JumpClock.class),
   @JsonSubTypes.Type(name = "slowDown", value = FaultActions.SlowDown.class),
   @JsonSubTypes.Type(name = "evict", value = FaultActions.Evict.class),

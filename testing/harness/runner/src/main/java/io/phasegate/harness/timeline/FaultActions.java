@@ -128,6 +128,20 @@ final class FaultActions {
     }
   }
 
+  record BackUp() implements Action {
+    @Override
+    public void validate(Setup setup) {
+      if (setup.topology().isMultiHost()) {
+        throw new IllegalArgumentException("backUp needs a scenario of one host");
+      }
+    }
+
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch.getOperator().createBackup();
+    }
+  }
+
   record JumpClock(Targets targets, Duration by, boolean backward) implements Action {
     @Override
     public void validate(Setup setup) {
