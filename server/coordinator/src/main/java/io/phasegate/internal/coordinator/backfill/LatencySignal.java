@@ -57,6 +57,7 @@ final class LatencySignal implements Signal {
   private final HarmEstimator logP90;
   private SlowCallShare slowShare;
   private final SlowCallBalance balance = new SlowCallBalance();
+  private VerifiedUsage verifiedUsage = new VerifiedUsage();
   private final Samples running = new Samples();
   private final Samples stopped = new Samples();
   private final QuietLatency quiet = new QuietLatency();
@@ -101,9 +102,13 @@ final class LatencySignal implements Signal {
 
   @Override
   public double getMaxUsage() {
-    return hasTraffic()
-        ? Math.min(getMaxUsageOfP90(), getMaxUsageOfTail())
-        : Double.POSITIVE_INFINITY;
+    if (!hasTraffic()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double estimatedUsage = Math.min(getMaxUsageOfP90(), slowShare.getMaxUsage());
+    return Math.min(
+        balance.getMaxUsage(),
+        balance.hasDeficit() ? estimatedUsage : Math.max(estimatedUsage, verifiedUsage.getUsage()));
   }
 
   @Override
@@ -134,6 +139,7 @@ final class LatencySignal implements Signal {
   public void forgetHarm() {
     logP90.forgetHarm();
     balance.startPhase();
+    verifiedUsage = new VerifiedUsage();
     hasMeasuredStop = false;
     slowShare = new SlowCallShare(sensitivity.marginShare(), sensitivity.standardErrorCount());
     if (quiet.hasDeviation()) {
@@ -258,6 +264,10 @@ final class LatencySignal implements Signal {
     double share = computeShareAbove(histogram, computeQuietLimitMicros());
     if (logP90.hasSeenWork()) {
       balance.addMeasurement(share, weight, usage, computeRemainingShare() > MIN_REMAINING_SHARE);
+      double targetMicros =
+          quiet.getP99Micros()
+              + sensitivity.marginShare() * computeMarginMicros(quiet.getP99Micros());
+      verifiedUsage.addMeasurement(computeShareAbove(histogram, targetMicros), weight, usage);
     } else if (quiet.isOrdinary(histogram.getValueAtPercentile(90))) {
       balance.addQuietMeasurement(share, weight);
     }

@@ -38,6 +38,12 @@ final class SlowCallBalance {
   /** The slow calls of these first windows belong to the switch. */
   private static final double TRANSITION_WINDOW_COUNT = 3;
 
+  /**
+   * The windows until the first stop is reported. The compilations after a switch raise the latency
+   * meanwhile, and so the estimated baseline (journal/switch-transient.md).
+   */
+  private static final double SETTLING_WINDOW_COUNT = 9;
+
   private static final double RETENTION = 0.98;
   private static final double QUIET_RETENTION = 0.99;
   private static final double RECENT_RETENTION = 0.85;
@@ -118,7 +124,7 @@ final class SlowCallBalance {
     }
     if (usage.current() == 0) {
       idleShares.addValue(boundedShare, weight);
-    } else if (!hasMargin && totalWeight > TRANSITION_WINDOW_COUNT) {
+    } else if (!hasMargin && totalWeight > SETTLING_WINDOW_COUNT) {
       maxUsage = Double.POSITIVE_INFINITY;
     } else {
       recentShares.addValue(boundedShare, weight);
@@ -129,6 +135,11 @@ final class SlowCallBalance {
   /** Returns infinity while the phase is within its limit, or no budget would keep it there. */
   double getMaxUsage() {
     return idleShares.getMean() < P99_SHARE ? maxUsage : Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns whether the phase has had more slow calls than its target permits. */
+  boolean hasDeficit() {
+    return balance < 0;
   }
 
   /** Returns the share of the phase's calls that were above the limit. */
@@ -143,17 +154,12 @@ final class SlowCallBalance {
         errorCount > CONFIRMING_ERROR_COUNT
             || (isCause && (!isDoubtful || Double.isFinite(maxUsage)));
     if (!isCause) {
-      // A rise would reach several times the harmless usage before there is evidence of harm.
-      return share > SUSPICIOUS_SHARE
-              && recentShares.getMean() > SUSPICIOUS_RATIO * idleShares.getMean()
-          ? Math.max(usage.recent(), usage.initial())
-          : Double.POSITIVE_INFINITY;
+      return computeMaxUsageWithoutEvidence(share, weight, usage);
     }
     double adjustment = balance < -MAX_DEFICIT ? 0 : balance / HORIZON_WINDOW_COUNT;
     double targetShare = Math.max(TARGET_SHARE + adjustment, idleShares.getMean() + MIN_OWN_SHARE);
     // A steady usage hides the slope. A gradual rise shows it again, or ends the limit.
-    double error =
-        isDoubtful ? -MAX_ERROR : Math.min(MAX_ERROR, (share - targetShare) / TARGET_SHARE);
+    double error = isDoubtful ? -MAX_ERROR : computeError(share, targetShare);
     double limit = Double.isInfinite(maxUsage) && error > 0 ? usage.current() : maxUsage;
     limit *= StrictMath.exp(-GAIN * weight * error);
     double minUsage = MIN_USAGE_RATIO * usage.initial();
@@ -165,5 +171,22 @@ final class SlowCallBalance {
     return limit > MAX_SLACK * usage.recent()
         ? Double.POSITIVE_INFINITY
         : Math.max(minUsage, limit);
+  }
+
+  /** A free rise would reach several times the harmless usage before there is evidence of harm. */
+  private double computeMaxUsageWithoutEvidence(double share, double weight, Usage usage) {
+    double heldUsage = Math.max(usage.recent(), usage.initial());
+    if (totalWeight <= SETTLING_WINDOW_COUNT && hasDeficit() && balance >= -MAX_DEFICIT) {
+      double factor = StrictMath.exp(-GAIN * weight * computeError(share, TARGET_SHARE));
+      return Math.max(usage.initial(), factor * (Double.isFinite(maxUsage) ? maxUsage : heldUsage));
+    }
+    return share > SUSPICIOUS_SHARE
+            && recentShares.getMean() > SUSPICIOUS_RATIO * idleShares.getMean()
+        ? heldUsage
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private static double computeError(double share, double targetShare) {
+    return Math.min(MAX_ERROR, (share - targetShare) / TARGET_SHARE);
   }
 }

@@ -259,6 +259,46 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void staysAtTheInitialBudgetUntilAStopAfterASlowSwitch() {
+    model.budget.startConversion();
+
+    model.runSeconds(
+        7,
+        () -> {
+          reportHarm(1);
+          assertThat(getConcurrency(TABLE)).isLessThanOrEqualTo(INITIAL_CONCURRENCY);
+        });
+  }
+
+  @Test
+  void risesGraduallyAfterASwitchWithSomeSlowCalls() {
+    model.budget.startConversion();
+    model.runSeconds(2, () -> reportHarm(model.getStepCount() % 10 == 0 ? 9 : 0));
+
+    model.runSeconds(6, () -> reportHarm(0));
+    assertThat(getConcurrency(TABLE)).isBetween(1.2 * INITIAL_CONCURRENCY, 3 * INITIAL_CONCURRENCY);
+
+    model.runSeconds(15, () -> reportHarm(0));
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
+  }
+
+  @Test
+  void usesTheMarginOfTheLatencyBeforeTheChange() {
+    model.budget.startConversion();
+    Runnable reporter = () -> reportHarm(-0.4 + 0.2 * model.getBatchCount(TABLE));
+    model.runSeconds(40, reporter);
+
+    model.runSeconds(
+        60,
+        () -> {
+          reporter.run();
+          assertThat(-0.4 + 0.2 * getConcurrency(TABLE)).isLessThan(0.2);
+        });
+
+    assertThat(model.runSeconds(60, reporter)).isGreaterThan(1);
+  }
+
+  @Test
   void discardsABudgetThatRoseUnderARateLimit() {
     model.work = AdaptiveBudget.Work.RATE_LIMITED;
     model.runSeconds(20, () -> reportHarm(0));

@@ -6,10 +6,12 @@ import io.phasegate.internal.protocol.LatencyReport;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
 import java.util.Random;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,32 +45,52 @@ class PhaseLimitTest {
         .isGreaterThan(0.6);
   }
 
-  /**
-   * A budget of 1 on every shard adds {@code harm} times 2 ms to the p99, and the calls of the
-   * first {@code switchSeconds} take 20 ms longer.
-   */
+  @Test
+  void holdsTheLimitAfterASwitchWhoseCompilationsSlowEveryCall() {
+    DoubleUnaryOperator slowdown = second -> second < 2 ? 2.2 : second < 5 ? 1.4 : 1;
+
+    assertThat(
+            LongStream.rangeClosed(1, 8)
+                .mapToObj(seed -> runConversion(seed, 0.1, slowdown, second -> 0)))
+        .allMatch(outcome -> outcome.marginShare() < 1);
+  }
+
+  /** The calls of the first {@code switchSeconds} take 20 ms longer. */
   static Outcome runConversion(long seed, double harm, double switchSeconds) {
+    return runConversion(seed, harm, second -> 1, second -> second < switchSeconds ? 20_000 : 0);
+  }
+
+  /**
+   * A budget of 1 on every shard adds {@code harm} times 2 ms to the p99. The functions map the
+   * seconds since the switch to a factor and to a delay of every call.
+   */
+  static Outcome runConversion(
+      long seed, double harm, DoubleUnaryOperator slowdown, DoubleUnaryOperator delayMicros) {
     BudgetModel model = new BudgetModel();
     Random random = new Random(seed);
     Histogram baseline = new Histogram(3);
     Histogram conversion = new Histogram(3);
-    model.runSeconds(BASELINE_SECONDS, () -> baseline.add(reportStep(model, random, 0, 0)));
-    model.runSeconds(ROLLOUT_SECONDS, () -> reportStep(model, random, 0.5, 0));
+    model.runSeconds(BASELINE_SECONDS, () -> baseline.add(reportStep(model, random, 0, 1, 0)));
+    model.runSeconds(ROLLOUT_SECONDS, () -> reportStep(model, random, 0.5, 1, 0));
     model.budget.startConversion();
     model.activeShards = SHARDS;
-    double switchEndStep = model.getStepCount() + switchSeconds * BudgetModel.STEPS_PER_SECOND;
+    long switchStep = model.getStepCount();
     double meanConcurrency =
         model.runSeconds(
             CONVERSION_SECONDS,
-            () ->
-                conversion.add(
-                    reportStep(
-                        model,
-                        random,
-                        harm
-                            * SHARDS.stream().mapToDouble(model::getBatchCount).sum()
-                            / SHARDS.size(),
-                        model.getStepCount() < switchEndStep ? 20_000 : 0)));
+            () -> {
+              double second =
+                  (double) (model.getStepCount() - switchStep) / BudgetModel.STEPS_PER_SECOND;
+              double load =
+                  harm * SHARDS.stream().mapToDouble(model::getBatchCount).sum() / SHARDS.size();
+              conversion.add(
+                  reportStep(
+                      model,
+                      random,
+                      load,
+                      slowdown.applyAsDouble(second),
+                      delayMicros.applyAsDouble(second)));
+            });
     return new Outcome(
         meanConcurrency,
         (conversion.getValueAtPercentile(99) - baseline.getValueAtPercentile(99)) / 1e3);
@@ -76,10 +98,11 @@ class PhaseLimitTest {
 
   /** Some steps have a stall, which delays the calls that arrive during it. */
   private static Histogram reportStep(
-      BudgetModel model, Random random, double load, int delayMicros) {
+      BudgetModel model, Random random, double load, double slowdown, double delayMicros) {
     double stallMicros =
         random.nextDouble() < 0.1 + 0.5 * load ? -2_500 * Math.log(random.nextDouble()) : 0;
-    double medianMicros = 900 * (1 + 0.15 * load) * Math.exp(0.1 * random.nextGaussian());
+    double medianMicros =
+        900 * slowdown * (1 + 0.15 * load) * Math.exp(0.1 * random.nextGaussian());
     Histogram latencies = new Histogram(2);
     for (int sample = 0; sample < SAMPLES_PER_STEP; sample++) {
       latencies.recordValue(
