@@ -108,3 +108,26 @@ The first valid run, on 32 cores with default settings. The two runs beside it t
 - **The conversion waits for its budget, with ten cores idle.** The budget is right: cache writes ended at their limit of 5.4 ms. What stands in the way is the harm of each record, which must fall by more than a third for 75 s.
 - A record cost 14 us over all processes, against a roofline of 5.
 - [The ladder](scale-ladder.md) has the tables for 27 and 250 machines. On 250 there is a tail: the last 2% of the rows took a quarter of the time.
+
+## The harm of a rate
+
+86b2593d at half of the data, on 32 cores with 0.6 stolen. A fixed budget alternated between 0.02 and 2 every 1.6 s, in one run. Latencies are the median p99 of about 90 windows of 200 ms.
+
+| Records/s | Busy cores | Waiting for a core | Cache read, ms | Cache write | Table write |
+|---|---|---|---|---|---|
+| 4,000 | 16.4 | 0.5 | 2.2 | 3.2 | 8.4 |
+| 676,000 | 22.9 | 12.1, the converters included | 4.2 | 5.8 | 11.3 |
+
+Cache writes reach their margin of 1 ms at about 260,000 records/s by that line, and later if the harm is convex. 75 s needs 550,000.
+
+| Threads | Additional cores at 676,000 records/s | Of that |
+|---|---|---|
+| Converters, their I/O and collector | 3.5 | Under the idle policy: 3.05 |
+| Table: attachments | 0.7 | **Half is the kernel's allocation of new pages for the page cache,** which this kernel does not preempt |
+| Table: shard loops | 0.24 | Applying the batches: about 0.1 |
+| Table: scans and bulk I/O | 0.56 | |
+| Cache and queue | 1.0 | |
+
+Request threads waited over 0.7 ms for 590 ms a second, against 80 without the conversion. They waited behind the table's Raft and attachment threads for 30% of that, behind other request threads for about half, and behind the converters for 2%.
+So most of the harm is that a woken thread finds no idle core, which any CPU time causes alike. Wrong guess: the 1.2 ms for which a batch occupies a shard's loop; that is under 2% of the conversion's CPU time.
+Direct I/O would save the allocation, but every page would be cold after the contract. It was not tried.
