@@ -3,7 +3,6 @@ package io.phasegate.rpc.netty;
 import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -255,7 +254,8 @@ public final class NettyTransport implements Transport {
             listener -> {},
             channel ->
                 channel
-                    .writeAndFlush(Unpooled.copyLong(sessionId))
+                    // Another class of buffer would deoptimize the process's write path in a step.
+                    .writeAndFlush(channel.alloc().ioBuffer(Long.BYTES).writeLong(sessionId))
                     .addListener(ChannelFutureListener.CLOSE)));
   }
 
