@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 final class BaselineCommand extends OperatorCommand {
   @Parameters(
       paramLabel = "MAPPING_FILE",
-      description = "The table mapping; see docs/postgresql.md.")
+      description = "The table mapping; see docs/reference/existing-tables.md.")
   private Path mappingFile;
 
   @Override

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.boot.context.properties.bind.DefaultValue;
 
-/** The properties {@code phasegate.*}, which docs/spring.md lists. */
+/** The properties {@code phasegate.*}, which docs/reference/spring.md lists. */
 @ConfigurationProperties(prefix = "phasegate", ignoreUnknownFields = false)
 record PhasegateProperties(
     @DefaultValue("true") boolean enabled,

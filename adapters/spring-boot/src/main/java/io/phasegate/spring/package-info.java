@@ -1,4 +1,4 @@
-/** The Spring Boot starter. docs/spring.md describes it. */
+/** The Spring Boot starter. docs/reference/spring.md describes it. */
 @NullMarked
 package io.phasegate.spring;
 

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Prints the CPU time of writes, reads and conversions on one thread. docs/formats.md has the
- * command. An argument selects the workloads whose names match it.
+ * Prints the CPU time of writes, reads and conversions on one thread. An argument selects the
+ * workloads whose names match it. docs/testing/module-benchmarks.md has the command.
  */
 public final class ConversionBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

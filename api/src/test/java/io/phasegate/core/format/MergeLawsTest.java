@@ -20,8 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Checks the four laws of docs/formats.md on random changes and histories. The system properties
- * {@code seed}, {@code changeCount} and {@code maxListFieldCount} select other and longer runs.
+ * Checks the four laws of docs/reference/lossy-changes.md on random changes and histories. The
+ * system properties {@code seed}, {@code changeCount} and {@code maxListFieldCount} select other
+ * and longer runs.
  */
 @Tag("slow")
 class MergeLawsTest {

@@ -29,7 +29,7 @@ class ProtocolSchemaTest {
     assertThat(current.definitions.keySet())
         .filteredOn(name -> previous.hasTypeOf(name) && !previous.definitions.containsKey(name))
         .as(
-            "added fields: gate each as docs/upgrades.md says, and list it in testing/compatibility/added-fields.txt")
+            "added fields: gate each as docs/internals/cluster-versions.md says, and list it in testing/compatibility/added-fields.txt")
         .containsExactlyInAnyOrderElementsOf(ProtocolSchema.readAddedNames("gated", "ignorable"));
   }
 }

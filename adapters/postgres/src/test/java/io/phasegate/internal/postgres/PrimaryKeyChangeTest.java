@@ -43,7 +43,7 @@ class PrimaryKeyChangeTest extends SqlTableFixture {
     }
   }
 
-  /** The step that docs/column-changes.md gives for an identity that accepts explicit keys. */
+  /** The step of docs/reference/column-changes.md for an identity that accepts explicit keys. */
   private static void replaceIdentityBySequence() throws SQLException {
     executeSql(
         """

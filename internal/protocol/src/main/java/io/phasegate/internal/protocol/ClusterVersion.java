@@ -6,7 +6,7 @@ import io.phasegate.protocol.FleetState;
  * The gate of every change to what Phasegate's processes send, log or store, and to how a replica
  * applies a command. Until {@code phasegate upgrade finalize}, a build must behave as the previous
  * release does, so each such change gets a constant here and is guarded by {@link #isActive}. The
- * changes of one release share its number. docs/upgrades.md has the rules.
+ * changes of one release share its number. docs/internals/cluster-versions.md has the rules.
  */
 public enum ClusterVersion {
   /** The formats with which the gate was introduced. */

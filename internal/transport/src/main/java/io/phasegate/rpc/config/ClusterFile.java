@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The YAML form of a {@link ClusterConfig}. docs/configuration.md lists the settings. */
+/** The YAML form of a {@link ClusterConfig}. See docs/reference/configuration.md. */
 public final class ClusterFile {
   private static final int DEFAULT_SHARDS_PER_NODE = 4;
   private static final int DEFAULT_REPLICA_COUNT = 3;

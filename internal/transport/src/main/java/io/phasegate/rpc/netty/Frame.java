@@ -6,7 +6,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.protocol.ErrorCode;
 
-/** An outgoing frame. docs/protocol.md describes the layout. */
+/** An outgoing frame. docs/internals/protocol.md describes the layout. */
 final class Frame {
   static final byte WIRE_VERSION = 6;
   static final byte REQUEST = 1;

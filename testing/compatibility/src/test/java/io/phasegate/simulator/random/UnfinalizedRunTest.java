@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs this build under random faults before the finalization. A failure means that a change
- * bypasses the gate: see docs/upgrades.md.
+ * bypasses the gate: see docs/internals/cluster-versions.md.
  */
 @Tag("slow")
 class UnfinalizedRunTest {

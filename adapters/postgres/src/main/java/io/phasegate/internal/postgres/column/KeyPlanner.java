@@ -87,7 +87,7 @@ record KeyPlanner(List<KeyColumn> keyColumns) {
             """
             SELECT format('column=%s is an identity that accepts explicit keys, after which currval and lastval would be wrong; '
                 'if no INSERT supplies a key, run ALTER TABLE %s ALTER %I SET GENERATED ALWAYS, '
-                'or else replace the identity by a sequence as in docs/column-changes.md', attname, $3, attname)
+                'or else replace the identity by a sequence as in docs/reference/column-changes.md', attname, $3, attname)
               FROM pg_attribute WHERE attrelid = $1 AND attname = ANY($2) AND attidentity = 'd'
             UNION SELECT format('role=%s could not evaluate the default of column=%s in a trigger; run GRANT USAGE ON SCHEMA %s TO %I',
                 rolname, attname, used.schema, rolname)

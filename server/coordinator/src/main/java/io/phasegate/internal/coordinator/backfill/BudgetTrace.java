@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs one line for each window with work, at the level DEBUG (docs/backfill.md). */
+/** Logs a DEBUG line for each window with work (docs/internals/backfill-scheduling.md). */
 final class BudgetTrace {
   private static final Logger LOGGER = LoggerFactory.getLogger(BudgetTrace.class);
 

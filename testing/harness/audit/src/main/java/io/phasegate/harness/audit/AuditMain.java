@@ -17,7 +17,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Runs the timeline, checks its history, and exits with a code that docs/audit.md lists. */
+/** Runs the timeline, checks its history, and exits with a code of docs/testing/audit.md. */
 @Command(
     name = "testing/harness/audit/run",
     exitCodeOnExecutionException = AuditMain.INCOMPLETE_RUN)

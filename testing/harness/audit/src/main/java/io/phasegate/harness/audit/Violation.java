@@ -1,6 +1,6 @@
 package io.phasegate.harness.audit;
 
-/** An event that contradicts a promise of docs/guarantees.md. */
+/** An event that contradicts a promise of docs/reference/guarantees.md. */
 record Violation(Promise promise, String reason, Event event) {
   enum Promise {
     P1,

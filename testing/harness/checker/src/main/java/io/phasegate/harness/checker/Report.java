@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a run. docs/workloads.md defines each field. */
+/** The result of a run. docs/testing/workloads.md defines each field. */
 public record Report(
     Map<Promise, Long> violationCounts,
     Map<Promise, List<String>> violationExamples,

@@ -1,4 +1,4 @@
-/** Scenario files, and the actions of their timelines. docs/scenarios.md describes each action. */
+/** Scenario files, and the actions of their timelines. See docs/testing/scenarios.md. */
 @NullMarked
 package io.phasegate.harness.timeline;
 

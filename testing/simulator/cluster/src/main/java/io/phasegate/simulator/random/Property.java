@@ -1,6 +1,6 @@
 package io.phasegate.simulator.random;
 
-/** What a run checks: the promises of docs/guarantees.md, and two conditions beneath them. */
+/** The promises of docs/reference/guarantees.md, and two conditions beneath them. */
 enum Property {
   P1,
   P2,

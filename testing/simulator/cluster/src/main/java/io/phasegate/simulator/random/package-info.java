@@ -1,4 +1,4 @@
-/** Seeded random runs of a whole cluster, with one checker per promise. See docs/simulation.md. */
+/** Seeded random runs of a cluster, with one checker per promise (docs/testing/simulation.md). */
 @NullMarked
 package io.phasegate.simulator.random;
 

@@ -37,7 +37,7 @@ import java.util.stream.IntStream;
 
 /**
  * Measures the table's side of a bulk load, a rollback and a conversion, with no coordinator or
- * client library. docs/table.md gives the command and the system properties.
+ * client library. docs/testing/module-benchmarks.md gives the command and the system properties.
  */
 final class ConversionBenchmark extends FencedStoreFixture {
   private static final int ROW_COUNT = Integer.getInteger("rowCount", 10_000_000);
