@@ -46,7 +46,10 @@ Only the first row failed in a run. The others were found by reading.
 
 ## What remains
 
-None of these has failed. Look here first after the next failure.
+After the changes, 96 runs of test classes or methods passed, three at once on two cores, and none failed. The explained failure was not reproduced by repetition,
+and so few runs cannot measure a rate of one in 8,000 tests. The evidence for each change is the reading.
+
+None of the following has failed. Look here first after the next failure.
 
 | Test | Risk |
 |---|---|
