@@ -53,6 +53,36 @@ Latencies are again the p99 of cache reads in ms. No finished run had a violatio
 - **A busy host still stalls a change.** With 452 s of wait, the table's budget stayed near 0.2 of 8.
 - The traced runs sample every thread and log safepoints, which the untraced runs of 79d7aead3 did not.
 
+## Against 0.3.0, alternating
+
+0.3.0 does not finish the full size within a 15-minute run, so this has an eighth of the data and all of the traffic. Each commit ran its own `marketplace.yaml` with the three record counts divided by 8.
+0.3.0's `pairedWindow` loop was replaced by a sleep, since 0.4.0's file has none. Seeds 1 to 3, on 32 cores, in this order:
+
+| Commit | Wait for the host, s | Upgrade, s | Cache write p99, ms: baseline, rollout, migrating, afterwards | Verdict |
+|---|---|---|---|---|
+| bd97487d | 5,098 | 257 | 4,981, 5,145, 1,016, 197 | Its own check passed, but that baseline is useless |
+| 86b2593d | 8 | 32 | 4.4, 5.2, 6.1, 4.4 | Invalid while migrating |
+| bd97487d | 4 | 74 | 5.6, 49, 8.0, 8.2 | Invalid in every phase |
+| 86b2593d | 3 | 42 | 4.1, 5.0, 4.9, 4.3 | Valid |
+| bd97487d | 6 | 71 | 6.0, 78, 8.1, 38 | Invalid in every phase |
+| 86b2593d | 3 | 17 | 4.0, 5.1, 6.9, 4.6 | Invalid while migrating, and for consumes in the rollout |
+
+- **The only valid run is 1.7 times as fast as 0.3.0's two undisturbed ones,** which were far over the limit. The medians differ by 2.3 times, but the faster runs bought their time with latency.
+- **We had expected 141 to 185 s from 0.3.0,** as measured before. Those runs had the paired stops. Half of its time disappears without them, more than the fifth that the stops last, and why was not traced.
+- The spread of 17 to 42 s is the budget's first 20 s ([switch transient](switch-transient.md)).
+
+## Other workloads at full size
+
+These scenarios had not run on 32 cores since the controller was replaced. One run each of 86b2593d with seed 1; the processors waited 1 to 35 s. docs/benchmarks.md has the figures.
+
+- **The gains are specific to lossless changes.** `marketplace-aged` has a quarter of the records, takes 94 and 100 s, and has a cache write p99 of 103 ms in the rollout, against 5.2 in the redeployment.
+  Its builds cannot share a writer version, which is the probable cause ([rollout cost](rollout-cost.md)). While migrating, the budget does not keep the limit either.
+- **Its first run had 11 violations, whose kind the run did not print.** A second run had one: a miss 14.7 s after the set. The scenario's cache is too small on purpose, and permits misses after 15 s. Its miss ratio was 11% in both runs,
+  against the 5% that it copied from `slow-machines`. So entries with residuals probably shorten the cache's retention below what the scenario assumes. That was not shown, and neither limit was changed.
+- **Staging does not catch up in a rollout of five minutes.** `marketplace-apply` was stopped after 860 s of the run. The table's check then ran at 34,000 to 112,000 records/s, limited by the clients' latency, with 16 cores idle.
+  So the target of a 5 s wait is far away, although an eighth of the data with a sixth of the cache traffic had met it.
+- `rollback-time` and `node-faults-at-peak` meet their targets. `cache-peak` converts with no visible harm, but its baseline is above the limit, and no adjacent run of 0.3.0 was made.
+
 ## Next
 
 - **The p99 of consumes in the rollout decides validity:** 15.7, 13.8 and 13.4 ms, against about 13.3. The valid run passed because the host slowed its redeployment. The suspects are a worker's 750 registrations, and its pauses of 80 ms.
