@@ -27,7 +27,7 @@ Each question is asked at the smallest size that can answer it, and a run on man
 | | Do `overload` and `cache-overload` pass? | On 12 cores, `overload` does and **`cache-overload` does not** | Both do, in one run each; `cache-overload` on 20 cores |
 | 3. `sixtieth-scale` in namespaces | Does the whole timeline pass with all faults? | Yes, at a reduced size ([report](reports/sixtieth-scale-reduced.json)) | Yes, whole, on 10 cores ([report](reports/sixtieth-scale.json)) |
 | 4. `twelfth-scale`, 27 machines | No error, no role above 50% CPU, and at most 850 core-hours projected for the next step? | Not run | [Yes](#27-machines): 29% in the baseline, and 610 core-hours |
-| 5. `full-scale`, 250 machines | No violation and no error at the full size? | Not run | [**No:** one timeout](#250-machines) in 226 million operations, and no wrong result |
+| 5. `full-scale`, 250 machines | No violation and no error at the full size? | Not run | [**No:** one timeout](#250-machines) in 226 million operations, and no wrong result. [**Yes** in a later run](#250-machines-again), with two fixes |
 
 The 32-core figures are of b73ee4076, and of 11011034 and ed496cbd. Steps 3 to 5 used 9204b7e2. **They ran out of order:** step 2 has not met its limits of latency. Its runs had no election and no error,
 and its first changes were judged to be another question. They start 2 s after the traffic, while the cache and table nodes take 5 cores instead of 1.5, probably to compile. That cause was not isolated.
@@ -78,7 +78,7 @@ A twelfth has 2 cache groups where the full size has 18, so its batches are larg
 
 ## 250 machines
 
-**One run of `full-scale` failed by one error** ([report](reports/full-scale-failed.json)), and was not repeated. It had 2,100 processes, 250,000 cache writes/s and 226 million operations.
+**The first run of `full-scale` failed by one error** ([report](reports/full-scale-failed.json)). It had 2,100 processes, 250,000 cache writes/s and 226 million operations.
 P1 to P7 held, the checksums of 4 billion rows and 30.5 million messages matched, and none of 20,344 stale writes was accepted. It took 25 minutes and 592 core-hours, against a projection of 610.
 The whole conversion kept the default budget. The build precedes 148bdb96, which changed that budget's controller.
 
@@ -158,6 +158,62 @@ The controller has changed since, and has run on one machine only. So `twelfth-s
 
 1. On 27 machines: does the timeline still pass? Which signals limit the budget in the rollout and in the conversion's first minute, and does the rate reach a twelfth of 7 million rows/s?
 2. On 250 machines, only if that run has no error: does the full size pass? Do the last 2% of the rows take under a tenth of the time, and does the default budget reach 7 million rows/s within the p99 limit?
+
+## 27 machines again
+
+Both runs used 08e8c63d, which has the two fixes above. It precedes `VerifiedUsage` and the later change of `jvm.options`, which have not run on many machines. No delay was added between the zones.
+
+One run of `twelfth-scale` passed ([report](reports/twelfth-scale-second.json)): 20.1 million operations, 21 faults, no error and no violation, in 23 minutes and 49 core-hours.
+Under full load for 4 s beforehand, no machine had more than 9% steal time, and none was replaced. During the run the table machines had about 20%, so that check predicts little.
+
+- After the switch, the default budget reached 2.2 million rows/s within 10 s, against 840,000 before and 583,000 needed. The highest p99 ratio of that minute was 1.13.
+- **In the rollout the budget fell to its minimum and stayed there for two minutes,** so only 7 million rows were staged. The limit was mostly the slow-call share of enqueues and handlers, which have 58 calls a second.
+  It permitted 0.3 to 1 batches while about as many ran. That limit is the mean usage times the permitted over the measured rise, so a rise with another cause, such as cold JVMs, keeps lowering it. This is not fixed.
+- The p99 limit did not hold in the rollout, with the backfill nearly stopped: 1.37 for handlers and 1.23 for enqueues.
+
+## 250 machines again
+
+**One run of `full-scale` passed** ([report](reports/full-scale.json)): 2,100 processes, 250,000 cache writes/s and 182 million operations, with no error and no violation. The checksums of 4 billion rows and 30.4 million messages matched,
+and none of 20,225 stale writes was accepted. It took 26 minutes and 614 core-hours. The scenario and the checker were unchanged, and the whole conversion kept the default budget.
+In the check beforehand four table machines had 47, 30, 20 and 17% steal time, and the others under 15%. None was replaced.
+
+**It does not show what each fix gains.** The machines were quieter, with 76 to 88 stolen cores against 138 to 168, and the controller is another one. The longest call took 1.5 s, so the new retry rule was never used.
+
+The shares are of the cores of the 90 table machines that also convert and load, and for the rollout of the 63 application machines. Sending is the time of the I/O threads and the tunnel.
+The limit is the CPU time that the phase added, spread over the cores that the traffic leaves free: 477 of the table machines' 576, or 328 of the application machines' 504. The load and the check have no traffic.
+
+| Phase | Time; limit, s | Half; 90%; all finished, s | Computing; sending; disk; stolen; waiting, % | Waiting for | Why the last were last |
+|---|---|---|---|---|---|
+| Load | 440; 188 | 393; 438; 440, of 90 machines | 35; 11; 1; 5; 49 | The slowest node, since every batch has rows of every shard | Probably the two machines that had 47 and 30% steal time in the check. They had 24 and 22% here, against a median of 4 |
+| Rollout, which staged 1.9 billion rows | 162; 40 | 133; 150; 162, of 63 machines | 33; 17; 0; 5; 44 | Four ramps of 20 s on each machine | Not known |
+| Switch | 3.9 | | | The slowest of 2,500 members, in each stage | |
+| Conversion of the other 2.1 billion | 220; 52 | 128; 157; 220, of 288 shards | 46; 9; 2; 4; 39 in the 130 s until 90% of the rows | The budget for 50 s, then the two converter threads of each machine | One slow leader, below |
+| Failover, seal and contract | 29 | | | The leader's restart, for 11 s | |
+| Final check | 192; 53 | 92; 142; 192, of 90 machines | 27; 5; 0; 4; 63 | One page of a shard at a time | Not known |
+
+| Median; p99, ms | Baseline | Rollout | Conversion |
+|---|---|---|---|
+| Cache read | 75; 137 | 76; 142 | 75; 138 |
+| Cache write | 138; 218 | 139; 230 | 136; 223 |
+| Table write | 163; 297 | 167; 328 | 163; 326 |
+| Enqueue | 72; 142 | 72; 162 | 70; 151 |
+| Handler | 203; 356 | 212; **477** | 204; 403 |
+
+- **The rate was 10.3 million rows/s,** from the first staged row to the last: 387 s against a limit of 102. That meets the target of 7 million and misses the goal of 13. It was 19 to 26 million while the converter threads were the limit.
+- **The p99 limit held in the conversion, with at most 1.13, and not in the rollout,** where handlers had 1.34. The scenario has no redeployment as a control, so the run cannot divide that between cold JVMs and staging.
+  On 27 machines the ratio was about the same with almost no staging. By the conditions for a speed result, this run therefore does not count as one.
+- **The tail is half as long, and no smaller as a share: the last 2% of the rows that remained at the switch took 61 s of 220.** The expectation of under a tenth was wrong. Its cause has changed, since the largest shard had the maximum budget throughout.
+  The last shard's replicas were on table-136 to table-138, and only table-137 was scanning. It had 16% steal time and was 33% idle, against medians of 2 and 80, and its disk was busy for 52% of the time against 6.
+  The last three shards converted 150,000 rows/s together.
+- A node's signal still limited the largest shard earlier: the commits of table-4 held it near 0.5 for about 12 s, and it caught up.
+
+What stands in the way of twice the limit:
+
+| Cost | Measurement | Untried fix |
+|---|---|---|
+| A shard is as fast as its leader | 90 s for the last 10% of the rows, with the table machines 72 to 76% idle | Move the leadership of the largest shards to idle replicas. Give them more of the converters earlier: a share does nothing while every shard has the maximum |
+| The budget restarts at the switch | For 50 s the clients' signals held it at 0.1 to 0.6, and the rate at 1 to 6 million rows/s | Keep the estimate of harm from the staging before the switch |
+| Two converter threads on each of 90 machines | `status` named them at the peak rate, and those machines were 39% idle until 90% | More converters, which is the scenario's sizing |
 
 ## Large fleets on 12 shared cores
 

@@ -107,7 +107,7 @@ The first valid run, on 32 cores with default settings. The two runs beside it t
 
 - **The conversion waits for its budget, with ten cores idle.** The budget is right: cache writes ended at their limit of 5.4 ms. What stands in the way is the harm of each record, which must fall by more than a third for 75 s.
 - A record cost 14 us over all processes, against a roofline of 5.
-- [The ladder](scale-ladder.md) has the tables for 27 and 250 machines. On 250 there is a tail: the last 2% of the rows took a quarter of the time.
+- [The ladder](scale-ladder.md) has the tables for 27 and 250 machines. On 250 there is a tail: the last 2% of the rows took about a quarter of the time after the switch, in both runs.
 
 ## The harm of a rate
 
