@@ -83,9 +83,26 @@ These scenarios had not run on 32 cores since the controller was replaced. One r
   So the target of a 5 s wait is far away, although an eighth of the data with a sixth of the cache traffic had met it.
 - `rollback-time` and `node-faults-at-peak` meet their targets. `cache-peak` converts with no visible harm, but its baseline is above the limit, and no adjacent run of 0.3.0 was made.
 
+## ab030ac1 against 86b2593d, alternating
+
+Full size, default settings, one seed for each pair. ab030ac1 adds [the hold after a switch](switch-transient.md) and [shorter pauses](rollout-tail.md). No run had a violation or an error. Latencies are the p99 in ms of cache reads, cache writes and table writes.
+
+| Seed | Commit | Wait, s | Upgrade, s | Baseline | Migrating | Consumes: redeployment, rollout | Result |
+|---|---|---|---|---|---|---|---|
+| 48201 | 86b2593d | 431 | 140.7 | 11.0, 17.3, 41.2 | 4.4, 5.9, 12.1 | 36.6, 28.7 | Invalid: baseline |
+| | ab030ac1 | 30 | **168.1** | 3.3, 4.6, 10.0 | 3.7, 5.1, 10.8 | 11.1, 13.1 | **Valid** |
+| 48202 | 86b2593d | 174 | 190.1 | 5.9, 8.1, 16.1 | 3.7, 5.1, 10.8 | 27.1, 15.9 | Invalid: baseline and redeployment |
+| | ab030ac1 | 86 | 103.2 | 3.9, 5.2, 11.6 | 3.8, 5.4, 11.2 | 21.8, 14.1 | Invalid: redeployment |
+| 48203 | 86b2593d | 3,505 | 179.7 | 34.6, 55.0, 142 | 46.6, 74.2, 130 | 190, 242 | Invalid: every phase before the contract |
+| | ab030ac1 | 23 | **171.8** | 3.2, 4.3, 9.7 | 3.6, 5.0, 10.6 | 11.9, 12.3 | **Valid** |
+
+**The comparison shows nothing,** because the host disturbed all three runs of 86b2593d. Both quiet runs of ab030ac1 were valid, where those of b590dafe had failed in the rollout; two runs do not establish that.
+They are slower than b590dafe's valid 116 s, and as slow as its 166 s with the same wait. The new hold costs about 5% in the model, and a larger cost here is not excluded.
+
 ## Next
 
-- **The p99 of consumes in the rollout decides validity:** 15.7, 13.8 and 13.4 ms, against about 13.3. The valid run passed because the host slowed its redeployment. The suspects are a worker's 750 registrations, and its pauses of 80 ms.
-- The third run left most of its margin unused while migrating, so the controller's estimate of the quiet p99 is probably too low. The clients measure about 2.5 ms where the scenario measures 3.6.
-- Applying a staged batch occupies a shard's loop for 1.2 ms. With no traffic the conversion uses 10 of 32 cores.
-- The traffic's 17 cores did not fall, although each local change saved CPU time ([foreground latency](foreground-latency.md)).
+- **The controller leaves about half of the margin unused.** The valid runs raised the p99 of cache reads by 0.4 ms and of writes by 0.5 and 0.7, at 240,000 records/s. The run of 103 s had 390,000 records/s and a p99 only 0.1 to 0.4 ms higher.
+  Which signal limited them is unknown, because these runs had no trace. In traces at half of the data it was most often the p90 of cache writes, or table reads, which the scenario does not judge separately.
+- 75 s needs 550,000 records/s, and so also [less CPU time](time-breakdown.md#the-harm-of-a-rate). The traffic still takes 16 to 17 cores.
+- Consumes pass the rollout narrowly. The expand and a worker's first collection [remain](rollout-tail.md).
+- With no traffic the conversion uses 10 of 32 cores. That was not investigated.

@@ -131,3 +131,30 @@ Cache writes reach their margin of 1 ms at about 260,000 records/s by that line,
 Request threads waited over 0.7 ms for 590 ms a second, against 80 without the conversion. They waited behind the table's Raft and attachment threads for 30% of that, behind other request threads for about half, and behind the converters for 2%.
 So most of the harm is that a woken thread finds no idle core, which any CPU time causes alike. Wrong guess: the 1.2 ms for which a batch occupies a shard's loop; that is under 2% of the conversion's CPU time.
 Direct I/O would save the allocation, but every page would be cold after the contract. It was not tried.
+
+## ab030ac1, at full size
+
+The two valid runs of [three](main-number.md#ab030ac1-against-86b2593d-alternating), on 32 cores with default settings. The times of each format are interpolated from its remaining records, which the status gave every 5 s.
+
+| | Seed 48201 | Seed 48203 |
+|---|---|---|
+| Upgrade time | **168 s:** switch 0.9, conversion 166.5, contract 0.7 | **172 s:** 0.7, 170.5, 0.6 |
+| Limit, counted as above | **14 s:** 212 CPU seconds on 15.6 idle cores | **14 s** |
+| Table: half, 90%, last | 71, 143, 166 s after the switch | 111, 160, 170 s |
+| Queue | 68, 138, 164 s | 111, 158, 169 s |
+| Cache-only entries | 86, 147, 165 s | 124, 162, 169 s |
+| Long tail | 23 s. The stores ended together, and the table's rate was as low as in the preceding minute | None |
+| Table rows/s, in each 10 s | 105,000 to 313,000 | 82,000 to 348,000 |
+| Cache read while migrating: median, p99 | 0.8, 3.7 ms; baseline 0.8, 3.3 | 0.8, 3.6; 0.7, 3.2 |
+| Cache write | 1.3, 5.1; 1.2, 4.6 | 1.2, 5.0; 1.2, 4.3 |
+| Table write | 5.2, 10.8; 5.1, 10.0 | 5.2, 10.6; 5.1, 9.7 |
+| Busy cores; in the baseline | 19.7; 16.4 | 19.3; 16.3 |
+| Of those: web, table, cache, converter, queue | 6.3, 4.9, 4.4, 1.6, 1.6 | 6.2, 4.8, 4.3, 1.6, 1.6 |
+
+Sending and disk time were not measured in these runs. In a traced run of 86b2593d at half of the data and the same rate, the I/O threads took 9.5 of 20.5 busy cores, of which 3.7 also run the cache's commands. The converter threads ran for 1.3 cores, and waited for 2.7.
+
+**What stands in the way:**
+
+- **The conversion waits for its budget, with 12 cores idle.** It adds 3 cores, or 13 us for each record.
+- The budget uses about half of the p99's margin, and its rate varies three- to fourfold within a run on a quiet host. The third run converted 390,000 records/s at a cache write p99 of 5.4 ms, which is about the limit of the two above. So a better controller might reach 100 to 110 s.
+- Beyond that, the harm of a rate must fall by about a third. It follows the machine's total CPU time, of which the traffic is over four fifths.
