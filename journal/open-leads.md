@@ -73,3 +73,26 @@ Six checked histories of upgrades, and of moves with a fault in every stage, had
 - Cache: evicted contended keys, and shared writer versions on Redis.
 - PostgreSQL: a recorded payload reader of mapped columns that a contract drops. A key change with a renamed sequence, a restore or a child table's change. Nothing terminates 128 stalled writers of the outbox.
 - Redis primaries: TLS, relays, own SQL, Spring, several table shards, clock jumps and two Phasegate builds. A busy machine seals a healthy primary after 300 ms. Seven recorded runs with 186 faults had no stale read.
+
+## From the tester of backups, sequence values and narrowed rows
+
+Each find is in the [known issues](../docs/known-issues.md), was shown at least twice on separate processes, and passed without its trigger.
+
+| Find | Cause, from the code |
+|---|---|
+| A supplied key is replaced | `has_volatile_default_value` ends the column list at a `)` in a comment, and `TWO_DEFAULTS_TEMPLATE` then takes the key for a default. Before that template, the key was kept |
+| `EXCEPT` keeps equal rows | `RowUses` counts the output as `RESULT`, and narrows it although the other operand has every column. For a subquery's column this began with its narrowing. `INTERSECT` and `UNION` were not run |
+| `lastval()` returns a revision | `track_baseline_write` is `SECURITY DEFINER`, so `find_last_value` lacks the caller's privilege and returns NULL |
+| A restore waits for a node's later address | `PlacementEntries.overrideNode` replaces a file's address that is among the entry's former ones |
+| A backup is readable | `OwnerOnlyFiles.createDirectory` keeps an existing mode, and the launcher sets the umask only for `node` |
+
+Seen, and too rare for a row: after a write of a baselined table, `lastval()` ignores a later `setval`. The canonical keys of `NaN` and `-NaN` differ. `PG011` refuses the same `EXCEPT` over a subquery with `GROUP BY` the row.
+
+These passed, once or twice each on two busy cores:
+
+- Backups with one replica beside consumers with follow-ups, a backup of the restored cluster, restores with Redis and without a cache, and a restored copy beside its running original.
+- `upgrade finalize` beside three SQL writers, and between one transaction's `DELETE` and `INSERT`. The canonical keys of 34 other types. `wait --until stable` behind a long transaction and through a coordinator's restart.
+- A `set` on Redis that was retried for 44 s, after another process's `delete` and the tombstone's expiry. 79 flushes or deletions of the control hash beside 413 writes gave no stale read.
+
+Not run: the built-in cache's retry beyond a tombstone's expiry (the call ended as unknown after 23 s), the installation token with a deposed leader or with Redis primaries,
+and backups during a format change, with faults, or of more than 200 kB.
