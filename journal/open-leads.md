@@ -84,7 +84,7 @@ Each find is in the [known issues](../docs/known-issues.md), was shown at least 
 | `EXCEPT` keeps equal rows | `RowUses` counts the output as `RESULT`, and narrows it although the other operand has every column. For a subquery's column this began with its narrowing. `INTERSECT` and `UNION` were not run |
 | `lastval()` returns a revision | `track_baseline_write` is `SECURITY DEFINER`, so `find_last_value` lacks the caller's privilege and returns NULL |
 | A restore waits for a node's later address | `PlacementEntries.overrideNode` replaces a file's address that is among the entry's former ones |
-| A backup is readable | `OwnerOnlyFiles.createDirectory` keeps an existing mode, and the launcher sets the umask only for `node` |
+| A backup is readable | `OwnerOnlyFiles.createDirectory` keeps an existing mode, and the launcher set the umask only for `node`. Fixed, and so no known issue: it now sets it for `backup` and `restore` too (`LauncherUmaskTest`) |
 
 Seen, and too rare for a row: after a write of a baselined table, `lastval()` ignores a later `setval`. The canonical keys of `NaN` and `-NaN` differ. `PG011` refuses the same `EXCEPT` over a subquery with `GROUP BY` the row.
 
