@@ -21,7 +21,7 @@ Independent testers (models) and the authors of fixes noted these from the code,
 - Seen: 163 misses on a single cache node of 192 MB under overload. They are probably evictions, and were not traced.
 - Seen before 0.2.0, and never traced: an undercount in `conversion-lossy`, and 15 misses in a killed run of `postgres-redis`.
 
-Not run: the retention of a recovered PostgreSQL table's follow-ups, `HISTORY_EXPIRED` by the count of commits, the limit of pending commands, `cache replace` to another address under load, and S1 to S3 at their sizes.
+Not run: the retention of a recovered PostgreSQL table's follow-ups, `HISTORY_EXPIRED` by the count of commits, the limit of pending commands, and `cache replace` to another address under load. The [final check](final-check-of-0.4.md) has further leads.
 
 ## PostgreSQL, Redis and column changes
 
