@@ -96,3 +96,16 @@ These passed, once or twice each on two busy cores:
 
 Not run: the built-in cache's retry beyond a tombstone's expiry (the call ended as unknown after 23 s), the installation token with a deposed leader or with Redis primaries,
 and backups during a format change, with faults, or of more than 200 kB.
+
+## A flood of large reads exhausts a table node's heap
+
+One session starts 3,000 reads of a 500 kB row on three nodes with 512 MiB each, on 8 cores. This is a regression, and its cause was not traced.
+
+| Build | Runs with a crashed node |
+|---|---|
+| bd97487d | 0 of 5 |
+| 86b2593d, on a saturated machine | 2 of 3 |
+| 1bc84954, saturated; idle | 2 of 4; 2 of 3 |
+| The same without `SurvivorRatio`; also without the fixed young generation | 3 of 5; 3 of 4 |
+
+The first guesses, the machine's load and those two JVM options, were wrong. The next suspect is the admission of reads by the size of their requests, which a tester noted above.
