@@ -21,7 +21,7 @@ spec:
             - {name: build, mountPath: /build}
       containers:
         - name: gate
-          image: phasegate:0.4.0
+          image: phasegate:0.5.0
           # The timeout is below Helm's default of 5 minutes.
           args: [apply, /build/web.jar, --service, web, --build, web-2, --timeout, 4m]
           volumeMounts:

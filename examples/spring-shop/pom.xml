@@ -9,7 +9,7 @@
   </parent>
   <groupId>io.phasegate</groupId>
   <artifactId>phasegate-example-spring-shop</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>A Spring Boot service that adopts Phasegate and changes its tables under traffic.</description>
 
   <dependencies>

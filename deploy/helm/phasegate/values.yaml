@@ -2,7 +2,7 @@
 bootstrap: false
 
 # Built from deploy/Containerfile.
-image: phasegate:0.4.0
+image: phasegate:0.5.0
 # If equal to `image`, `helm upgrade` runs `phasegate upgrade finalize`, after which no earlier image starts.
 finalizeImage: ""
 imagePullSecrets: []

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.phasegate</groupId>
   <artifactId>phasegate-consumer-old-protobuf</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>An application with an older Protobuf.</description>
 

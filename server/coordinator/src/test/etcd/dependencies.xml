@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.phasegate</groupId>
   <artifactId>etcd-round-benchmark</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>The class path of EtcdRoundBenchmark.java, which keeps gRPC out of the build.</description>
 
   <dependencies>

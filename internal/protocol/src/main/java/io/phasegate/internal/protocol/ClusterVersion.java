@@ -21,7 +21,10 @@ public enum ClusterVersion {
   POSTGRES_KEY_FUNCTIONS(2),
 
   /** Coordinator, table and queue nodes have the methods of {@code phasegate backup}. */
-  ONLINE_BACKUP(2);
+  ONLINE_BACKUP(2),
+
+  /** A backup and each recovery have an identity, which nodes, stores and clients compare. */
+  RECOVERY_IDENTITY(3);
 
   private final int number;
 
