@@ -271,6 +271,50 @@ class SqlWritersTest {
     }
   }
 
+  @Test
+  void writesThatChangeNoRowWaitForSynchronousStandby() throws Exception {
+    cluster.executeSql(
+        "CREATE FUNCTION remove_product() RETURNS void LANGUAGE sql AS 'DELETE FROM products WHERE false'");
+    List<String> writes =
+        List.of(
+            "DELETE FROM notes WHERE false",
+            "WITH deleted AS (DELETE FROM notes WHERE false RETURNING 1) SELECT count(*) FROM deleted",
+            "SELECT remove_product()");
+    try (Connection connection = client.getDataSource().getConnection()) {
+      String cancellation =
+          "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = "
+              + executeSql(connection, "SELECT pg_backend_pid()").get(0);
+      cluster.executeSql("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+      cluster.executeSql("SELECT pg_reload_conf()");
+      waitUntil(
+          () -> cluster.executeSql("SELECT wait_event FROM pg_stat_activity").contains("SyncRep"));
+      for (boolean autoCommit : List.of(true, false)) {
+        connection.setAutoCommit(autoCommit);
+        assertThat(executeSql(connection, "WITH one AS (SELECT 1) TABLE one")).containsExactly("1");
+        for (String sql : writes) {
+          FutureTask<Void> write =
+              new FutureTask<>(
+                  () -> {
+                    executeSql(connection, sql);
+                    if (!autoCommit) {
+                      connection.commit();
+                    }
+                    return null;
+                  });
+          new Thread(write).start();
+          waitUntil(() -> cluster.executeSql(cancellation).isEmpty() && write.isDone());
+
+          assertThatThrownBy(write::get, "autoCommit=%s: %s", autoCommit, sql)
+              .cause()
+              .hasFieldOrPropertyWithValue("SQLState", "08007");
+        }
+      }
+    } finally {
+      cluster.executeSql("ALTER SYSTEM RESET synchronous_standby_names");
+      cluster.executeSql("SELECT pg_reload_conf()");
+    }
+  }
+
   private void waitForLeaseExpiry() throws Exception {
     waitUntil(() -> cluster.executeSql("SELECT phasegate.get_lease_millis() < 0").contains("t"));
   }

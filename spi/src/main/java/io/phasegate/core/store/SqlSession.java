@@ -39,6 +39,8 @@ public interface SqlSession {
   enum Property {
     /** A statement is not a plain query. */
     MAY_WRITE,
+    /** A statement is DML or a procedure, so its acknowledgement confirms a write. */
+    WRITES_ROWS,
     /** A result has all columns of a table, so a new column changes its type. */
     SELECTS_ALL_COLUMNS,
     /** In autocommit mode, a part can commit before the rest fails. */
@@ -203,12 +205,20 @@ public interface SqlSession {
 
   /**
    * Adds {@code messages} to the outbox or to their queues, checks the fence and commits, in one
-   * round trip.
+   * round trip. After an error of class 08 or 57P, the transaction may have committed.
    *
    * @param state that of the epoch of {@code header}
    */
   Commit commit(RequestHeader header, FleetState state, List<OutboxMessage> messages)
       throws SQLException;
+
+  /**
+   * Makes the open transaction's commit wait for the synchronous standbys, also if it changes
+   * nothing. In autocommit mode it waits itself, and returns warnings for {@link #readChangedRows}.
+   */
+  default @Nullable SQLWarning requireStandbyWait() throws SQLException {
+    return null;
+  }
 
   /** Returns whether {@code warning} is for {@link #readChangedRows}, not for the application. */
   boolean isChangedRowNotice(SQLWarning warning);

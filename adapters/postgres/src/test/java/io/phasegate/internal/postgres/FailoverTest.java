@@ -159,6 +159,12 @@ class FailoverTest extends TableFixture {
 
     assertThat(commit.join()).isInstanceOf(SQLException.class);
     assertFenced(primary);
+    assertThat(
+            queryServer(
+                primary,
+                "SELECT store FROM phasegate.known_standbys WHERE standby_name = 'successor' AND standby_time < now() - interval '3 seconds'"))
+        .as("the stores whose leases had expired when the commit became visible")
+        .containsExactlyInAnyOrder("TABLE", "QUEUE");
   }
 
   @Test

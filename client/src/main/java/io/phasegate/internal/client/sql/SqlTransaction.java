@@ -90,6 +90,7 @@ public final class SqlTransaction implements SqlCalls {
   private boolean hasUncheckedStatement;
   private boolean hasLibraryWrites;
   private boolean hasSchemaChange;
+  private boolean hasEmptyWrite;
   private volatile boolean open = true;
 
   SqlTransaction(SqlSession session, OperationRunner runner, RowCommitter committer) {
@@ -204,6 +205,11 @@ public final class SqlTransaction implements SqlCalls {
     hasUncheckedStatement = true;
   }
 
+  /** Records a write that reports no changed row, so that the commit can lack a log record. */
+  void recordEmptyWrite() {
+    hasEmptyWrite = true;
+  }
+
   /** Records a statement whose result set can run more of it, or other statements, later. */
   void recordCursor(Statement statement) {
     cursorStatements.removeIf(SqlTransaction::isClosed);
@@ -252,6 +258,7 @@ public final class SqlTransaction implements SqlCalls {
         || !messages.isEmpty()) {
       long startNanos = runner.getEnvironment().getMonotonicNanos();
       SqlSession.Commit commit;
+      requireStandbyWait();
       try {
         commit = runner.runBlocking(this::attemptCommit);
       } catch (PhasegateException e) {
@@ -279,6 +286,9 @@ public final class SqlTransaction implements SqlCalls {
     markEnded();
     try {
       invalidateRows(libraryRows.build());
+      if (warnings.stream().noneMatch(session::isChangedRowNotice)) {
+        requireStandbyWait();
+      }
       session.readChangedRows(
           warnings,
           rows -> {
@@ -293,6 +303,13 @@ public final class SqlTransaction implements SqlCalls {
           e);
     }
     invalidationIds.forEach(id -> committer.getInvalidator().addCompletion(/* shard= */ 0, id));
+  }
+
+  private void requireStandbyWait() throws SQLException {
+    if (hasEmptyWrite) {
+      hasEmptyWrite = false;
+      addWarnings(session.requireStandbyWait());
+    }
   }
 
   private SqlSession.Commit attemptCommit(Attempt attempt) throws SQLException {

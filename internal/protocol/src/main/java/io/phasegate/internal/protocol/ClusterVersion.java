@@ -23,6 +23,9 @@ public enum ClusterVersion {
   /** Coordinator, table and queue nodes have the methods of {@code phasegate backup}. */
   ONLINE_BACKUP(2),
 
+  /** In PostgreSQL, a function's write of no row waits for the synchronous standby too. */
+  POSTGRES_STANDBY_WAITS(3),
+
   /** A backup and each recovery have an identity, which nodes, stores and clients compare. */
   RECOVERY_IDENTITY(3);
 

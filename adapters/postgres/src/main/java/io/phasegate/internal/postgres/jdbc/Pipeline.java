@@ -45,6 +45,22 @@ public final class Pipeline {
       """,
           OUTPUT_SETTINGS);
 
+  /**
+   * Makes a commit wait for the synchronous standbys, which it does only if it has a log record. A
+   * write that changes nothing has none, and can depend on a visible commit that they lack. The
+   * block needs no privilege in the schema, nor one on the function if there is no such standby.
+   */
+  public static final Sql STANDBY_WAIT =
+      new Sql(
+          """
+          DO $$ BEGIN
+            IF current_setting('synchronous_standby_names') <> '' AND current_setting('transaction_read_only') = 'off' THEN
+              PERFORM set_config('client_min_messages', 'warning', true), pg_logical_emit_message(true, 'phasegate', '');
+            END IF;
+          END $$
+          """,
+          List.of());
+
   /** Maps the current row of a result. */
   @FunctionalInterface
   public interface RowMapper<T> {
@@ -192,12 +208,13 @@ public final class Pipeline {
         prepared.getMoreResults();
       }
     } catch (SQLException e) {
+      SQLException failure = SqlErrors.classifyCommitError(e, connection);
       try (Statement rollback = connection.createStatement()) {
         rollback.execute(boundaries.rollback());
       } catch (SQLException rollbackError) {
-        e.addSuppressed(rollbackError);
+        failure.addSuppressed(rollbackError);
       }
-      throw e;
+      throw failure;
     } finally {
       statements.clear();
       queriesByResultIndex.clear();

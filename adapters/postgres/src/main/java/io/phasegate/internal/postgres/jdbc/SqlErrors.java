@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
@@ -29,6 +33,7 @@ public final class SqlErrors {
   private static final String SUSPENDED_IN_OLDER_GENERATION = "PG023";
   private static final String OUTDATED_SCHEMA = "PG024";
   private static final String PARTIAL_RESTORE = "PG025";
+  private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
   private static final String UNDEFINED_COLUMN = "42703";
@@ -37,7 +42,41 @@ public final class SqlErrors {
   private static final String READ_ONLY_TRANSACTION = "25006";
   private static final String UNDEFINED_TABLE = "42P01";
 
+  /**
+   * The server can raise these after it has committed: it handles a pending cancellation, lock
+   * timeout or transaction timeout when it logs the statement, and can then lack a resource.
+   */
+  private static final Pattern STATES_AFTER_COMMIT =
+      Pattern.compile("(53|57|58|XX)...|55P03|25P04");
+
   private SqlErrors() {}
+
+  /**
+   * Returns {@code error} if the server has proved the abort or the connection has ended, and
+   * otherwise an error with the SQLSTATE 08007.
+   *
+   * @param error of a request that ends with COMMIT, after which {@code connection} has sent
+   *     nothing
+   */
+  public static SQLException classifyCommitError(SQLException error, Connection connection)
+      throws SQLException {
+    if (isConnectionLoss(error) || !STATES_AFTER_COMMIT.matcher(getState(error)).matches()) {
+      return error;
+    }
+    // Only a function or a constraint check gives an error a context, and both precede the commit.
+    boolean isAborted =
+        !connection.isClosed()
+            && (connection.unwrap(BaseConnection.class).getTransactionState()
+                    != TransactionState.IDLE
+                || findServerMessage(error).map(ServerErrorMessage::getWhere).isPresent());
+    return isAborted
+        ? error
+        : new SQLException(
+            "the transaction may have committed before the error with sqlState=%s: %s"
+                .formatted(getState(error), getMessage(error)),
+            TRANSACTION_RESOLUTION_UNKNOWN,
+            error);
+  }
 
   /**
    * Returns the name of the {@link Pipeline#addCondition} that aborted the transaction, if one did.
@@ -174,7 +213,9 @@ public final class SqlErrors {
   /** Returns whether the connection ended, in which case its transaction may have committed. */
   public static boolean isConnectionLoss(SQLException error) {
     String state = getState(error);
-    return state.isEmpty() || state.startsWith("08") || state.startsWith("57P");
+    return state.isEmpty()
+        || (state.startsWith("08") && !state.equals(TRANSACTION_RESOLUTION_UNKNOWN))
+        || state.startsWith("57P");
   }
 
   /** Translates the failure of a transaction. */
@@ -182,7 +223,8 @@ public final class SqlErrors {
     PhasegateException failure = createRefusal(error);
     // A suppressed exception is a failed ROLLBACK, so the abort is not confirmed.
     return isConnectionLoss(error)
-            || getState(error).equals(UNREPLICATED_COMMIT)
+            || List.of(UNREPLICATED_COMMIT, TRANSACTION_RESOLUTION_UNKNOWN)
+                .contains(getState(error))
             || error.getSuppressed().length > 0
         ? failure.withUnknownOutcome()
         : failure;
@@ -208,6 +250,7 @@ public final class SqlErrors {
       case FENCE_RAISED,
           CONDITION_FAILED,
           UNREPLICATED_COMMIT,
+          TRANSACTION_RESOLUTION_UNKNOWN,
           WRONG_SERVER,
           MISSING_SCHEMA,
           OUTDATED_SCHEMA,
@@ -245,8 +288,14 @@ public final class SqlErrors {
 
   /** Omits the server's detail, which can contain a whole row. */
   public static String getMessage(SQLException error) {
-    ServerErrorMessage serverMessage =
-        error instanceof PSQLException driverError ? driverError.getServerErrorMessage() : null;
-    return String.valueOf(serverMessage == null ? error.getMessage() : serverMessage.getMessage());
+    return findServerMessage(error)
+        .map(ServerErrorMessage::getMessage)
+        .orElseGet(() -> String.valueOf(error.getMessage()));
+  }
+
+  private static Optional<ServerErrorMessage> findServerMessage(SQLException error) {
+    return error instanceof PSQLException driverError
+        ? Optional.ofNullable(driverError.getServerErrorMessage())
+        : Optional.empty();
   }
 }

@@ -189,12 +189,14 @@ final class Deliveries {
     QueueRules.checkRequest(request);
     Sql partition = Partitions.matchPartition(request.getPartition());
     // An extension and an acknowledgement of the same messages would otherwise deadlock.
-    pipeline.addStatement(
-        Sql.of(
-            "SELECT FROM phasegate.messages WHERE $1 AND sequence = ANY($2) AND sequence IS NOT NULL ORDER BY sequence FOR UPDATE",
-            partition,
-            Sql.bindLongs(
-                request.getSettlementsList().stream().map(Settlement::getSequence).toList())));
+    List<Boolean> lockedRows =
+        pipeline.addQuery(
+            Sql.of(
+                "SELECT FROM phasegate.messages WHERE $1 AND sequence = ANY($2) AND sequence IS NOT NULL ORDER BY sequence FOR UPDATE",
+                partition,
+                Sql.bindLongs(
+                    request.getSettlementsList().stream().map(Settlement::getSequence).toList())),
+            row -> true);
     boolean isUnicode =
         "UTF8"
             .equals(
@@ -226,6 +228,9 @@ final class Deliveries {
             Sql.bindLongs(acknowledged.stream().map(Settlement::getSequence).toList()),
             Sql.bindIntegers(acknowledged.stream().map(Settlement::getDeliveryCount).toList())));
     pipeline.commit();
+    if (lockedRows.isEmpty()) {
+      pipeline.awaitReplication();
+    }
     extendedRowsBySequence.values().removeIf(rows -> !rows.isEmpty());
     return SettleResponse.newBuilder().addAllLostSequences(extendedRowsBySequence.keySet()).build();
   }

@@ -81,6 +81,7 @@ public final class Partitions {
         """,
             matchPartition(request.getPartition()),
             Sql.bindLongs(request.getSequencesList())));
+    pipeline.addStatement(Pipeline.STANDBY_WAIT);
     pipeline.commit();
     return Empty.getDefaultInstance();
   }
@@ -151,6 +152,7 @@ public final class Partitions {
         TABLE messages
         """,
             matchPartition(partition));
+    pipeline.addStatement(Pipeline.STANDBY_WAIT);
     QueueRules.checkRemovable(
         partition, pipeline.commitQuery(removal, row -> row.getLong(1)).get(0));
     return Empty.getDefaultInstance();

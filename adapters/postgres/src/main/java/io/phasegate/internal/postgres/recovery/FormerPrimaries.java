@@ -20,6 +20,11 @@ public final class FormerPrimaries implements AutoCloseable {
   /** A heartbeat waits indefinitely for a synchronous standby that was promoted. */
   private static final Duration STALLED_POLL_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration FENCE_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /** A fence takes 3 s from the last renewal by a store that has not moved yet. */
+  private static final int MAX_FENCE_CHECK_COUNT = 30;
+
   private static final Sql TERMINATE_WAITING_COMMITS =
       Sql.of(
           """
@@ -82,7 +87,7 @@ public final class FormerPrimaries implements AutoCloseable {
     startSurvey(
         () -> {
           for (Answer<Primary> primary : listPrimaries()) {
-            if (primary.value().runId().equals(runId) && fenceServer(primary)) {
+            if (primary.value().runId().equals(runId) && fenceServer(primary, List.of(kind))) {
               fencedRunId = runId;
             }
           }
@@ -136,11 +141,28 @@ public final class FormerPrimaries implements AutoCloseable {
               kind,
               former.hostIndex(),
               successor.hostIndex());
-          fenceServer(former);
+          endCommitsOnceFenced(former, MAX_FENCE_CHECK_COUNT);
           hostSelector.accept(successor.hostIndex());
-          survey.queryServer(former.hostIndex(), TERMINATE_WAITING_COMMITS, row -> row.getLong(1));
         }
       }
+    }
+  }
+
+  /**
+   * The termination makes the waiting commits of both stores visible, and the successor lacks them.
+   * So no process may use {@code former} any more.
+   */
+  private void endCommitsOnceFenced(Answer<Primary> former, int remainingCheckCount) {
+    if (fenceServer(former, List.of(StoreKind.TABLE, StoreKind.QUEUE))) {
+      survey.queryServer(former.hostIndex(), TERMINATE_WAITING_COMMITS, row -> row.getLong(1));
+    } else if (remainingCheckCount > 1) {
+      environment.schedule(
+          FENCE_CHECK_INTERVAL,
+          () -> {
+            if (!closed) {
+              worker.execute(() -> endCommitsOnceFenced(former, remainingCheckCount - 1));
+            }
+          });
     }
   }
 
@@ -163,12 +185,21 @@ public final class FormerPrimaries implements AutoCloseable {
                 row.getBoolean(5)));
   }
 
-  /** A failover tool can have made the server's transactions read-only by default. */
-  private boolean fenceServer(Answer<Primary> server) {
+  /**
+   * Returns whether every lease of {@code stores} has expired. A renewal since the last call
+   * restarts that wait. A failover tool can have made the transactions read-only by default.
+   */
+  private boolean fenceServer(Answer<Primary> server, List<StoreKind> stores) {
     Sql query =
         Sql.of(
-            "SET transaction_read_only = off; SELECT phasegate.record_successor($1) WHERE phasegate.get_run_id() = $2",
-            kind.name(),
+            """
+            SET transaction_read_only = off;
+            DELETE FROM phasegate.known_standbys WHERE standby_name = 'successor' AND store IN (
+              SELECT store FROM phasegate.primary_leases WHERE store = ANY($1) AND renewal_time <> 'epoch');
+            SELECT bool_and(phasegate.record_successor(store)) FROM unnest($1) store
+            WHERE phasegate.get_run_id() = $2
+            """,
+            Sql.bindTexts(stores.stream().map(StoreKind::name).toList()),
             server.value().runId());
     return survey.queryServer(server.hostIndex(), query, row -> row.getBoolean(1)).orElse(false);
   }

@@ -51,13 +51,14 @@ public final class ServerSurvey {
         .toList();
   }
 
-  /** Returns the first row, unless the server fails. A SET may precede the query. */
+  /** Returns the first row, unless the server fails. Other statements may precede the query. */
   <T> Optional<T> queryServer(int hostIndex, Sql query, RowMapper<T> mapper) {
     try (Connection connection = url.get().openHostConnection(PARAMETERS, hostIndex);
         PreparedStatement statement = connection.prepareStatement(query.text())) {
       query.bindParameters(statement);
-      if (!statement.execute()) {
-        statement.getMoreResults();
+      boolean hasRows = statement.execute();
+      while (!hasRows && statement.getUpdateCount() >= 0) {
+        hasRows = statement.getMoreResults();
       }
       ResultSet row = statement.getResultSet();
       return row.next() ? Optional.of(mapper.mapRow(row)) : Optional.empty();

@@ -50,7 +50,7 @@ public record SchemaMigrator(
                       "database-checks.sql",
                       "early-recording.sql",
                       "retained-markers.sql",
-                      // Unreleased
+                      // Release 0.4.0
                       "functions-only.sql",
                       "failover.sql",
                       "keyless-rows.sql",
@@ -64,7 +64,10 @@ public record SchemaMigrator(
                   readScript("function-users.sql")))
           .addGatedScript(
               ClusterVersion.POSTGRES_KEY_FUNCTIONS.getNumber(),
-              readScript("migrations/last-values.sql"));
+              readScript("migrations/last-values.sql"))
+          .addGatedScript(
+              ClusterVersion.POSTGRES_STANDBY_WAITS.getNumber(),
+              readScript("migrations/functions-only.sql"));
 
   SchemaMigrator(List<String> scripts, List<String> functionScripts) {
     this(scripts, functionScripts, List.of());

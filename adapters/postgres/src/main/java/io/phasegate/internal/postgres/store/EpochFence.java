@@ -27,9 +27,10 @@ public record EpochFence(StoreKind kind) {
    * Durably refuses the epochs below {@code epoch}, and returns when none of their transactions is
    * in progress. After a lock timeout it terminates them and throws, so the caller repeats the
    * call. It spares a statement that the server is executing, such as the commit of many rows, for
-   * up to five minutes.
+   * up to five minutes. It spares a commit that waits for a synchronous standby without a limit,
+   * because the termination would show writes that a failover can undo.
    */
-  void raiseMinimumEpoch(Pipeline pipeline, long epoch) throws SQLException {
+  public void raiseMinimumEpoch(Pipeline pipeline, long epoch) throws SQLException {
     // The update orders concurrent calls, and makes the commit flush the sequence's log record.
     addLogFlush(pipeline);
     pipeline.addStatement(
@@ -67,7 +68,7 @@ public record EpochFence(StoreKind kind) {
                 """
             SELECT pg_terminate_backend(pid) FROM $1
               AND pid NOT IN (SELECT pid FROM pg_stat_activity
-                WHERE state = 'active' AND query_start > now() - interval '5 minutes'
+                WHERE wait_event = 'SyncRep' OR state = 'active' AND query_start > now() - interval '5 minutes'
                   AND (wait_event_type IS NULL OR wait_event_type IN ('IO', 'LWLock')))
             """,
                 staleLocks));

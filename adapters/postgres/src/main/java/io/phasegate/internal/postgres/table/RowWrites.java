@@ -123,6 +123,9 @@ record RowWrites(FencedSession session) {
       addWrite(request.getWrites(index), Integer.toString(index), existenceByIndex.get(index));
     }
     PendingWork.addInvalidation(pipeline, request.getInvalidationsList());
+    if (!request.hasMarker() && request.getWritesList().stream().noneMatch(RowWrite::hasPut)) {
+      pipeline.addStatement(Pipeline.STANDBY_WAIT);
+    }
     // A deferred constraint can wait, so it runs before the messages take their locks.
     List<ChangedRowLog.Entry> changedRows = ChangedRowLog.addTransactionQuery(pipeline);
     List<OutboxPosition> positions =
@@ -163,6 +166,7 @@ record RowWrites(FencedSession session) {
             createInsertion(
                 table, table.createInput(request.getRowsList(), Row::getEnvelope), Sql.of("true")),
             Sql.bindTexts(request.getRowsList().stream().map(Row::getKey).toList()));
+    session.pipeline().addStatement(Pipeline.STANDBY_WAIT);
     int insertedCount = session.pipeline().commitQuery(insertion, row -> row.getInt(1)).get(0);
     return LoadRowsResponse.newBuilder()
         .setInsertedCount(insertedCount)

@@ -94,6 +94,7 @@ final class TableBaseline {
     }
     if (stored.enforced()) {
       TableStamps.deleteStamp(pipeline, format);
+      pipeline.awaitReplication();
     }
     return Catalog.load(pipeline, StoreKind.TABLE).getFence();
   }

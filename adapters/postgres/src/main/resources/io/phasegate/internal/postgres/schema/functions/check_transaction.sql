@@ -23,5 +23,9 @@ BEGIN
     unused := set_config('phasegate.commit_check', 'pending', true);
     unused := set_config('phasegate.version_comment', version_comment, true);
     unused := set_config('phasegate.autocommit_header', split_part(version_comment, '@', 2), true);
+    -- The wrapper sees neither that a function writes, nor whether it has changed a row.
+    IF substr(current_query(), length(version_comment) + 3, 100) !~* '^\s*(insert|update|delete|merge)' THEN
+      unused := phasegate.require_standby_wait();
+    END IF;
   END IF;
 END $$;

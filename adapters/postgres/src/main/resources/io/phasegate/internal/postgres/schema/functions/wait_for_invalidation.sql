@@ -15,4 +15,6 @@ BEGIN
   WHILE NOT phasegate.is_invalidated(edit_id) LOOP
     PERFORM pg_sleep(0.02);
   END LOOP;
+  -- The edit can have changed no row, or its own wait can have been cancelled.
+  PERFORM phasegate.require_standby_wait();
 END $$;
