@@ -93,6 +93,12 @@ public interface FencedStore extends AutoCloseable {
   CompletableFuture<Empty> raiseFence(RaiseFenceRequest request);
 
   /**
+   * Announces calls of {@link #checkFence}, which must then pass while the application's work,
+   * which waits for them, holds all other resources of this store. Does not block.
+   */
+  default void prepareFenceChecks() {}
+
+  /**
    * Fails like a fenced, linearizable read, and reads no record. Success renews the lease on a
    * cache group's primary, so only a table or a queue needs it.
    */

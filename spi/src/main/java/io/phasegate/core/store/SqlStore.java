@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import javax.sql.DataSource;
 
 /** A table in a SQL database, on which an application also runs its own transactions. */
 public interface SqlStore extends TableStore {
@@ -15,6 +16,14 @@ public interface SqlStore extends TableStore {
    */
   SqlSession openSqlSession(Connection connection, SortedMap<String, Integer> versions)
       throws SQLException;
+
+  /**
+   * Borrows from {@code pool} for the application's SQL. A store that was opened with that pool
+   * lets its own checks go first.
+   */
+  default Connection borrowConnection(DataSource pool) throws SQLException {
+    return pool.getConnection();
+  }
 
   /** Sets the version of each SQL table for the triggers that the store's own writes fire. */
   default void declareTableVersions(Map<String, Integer> versions) {}

@@ -32,6 +32,7 @@ public final class Stores implements AutoCloseable {
           .ifPresent(
               primaries -> {
                 FencedStore leaseStore = getStore(PrimaryLease.selectLeaseStore(stores.keySet()));
+                leaseStore.prepareFenceChecks();
                 primaries
                     .getLease()
                     .setLeaseStore(leaseStore.getShardCount(), leaseStore::checkFence);

@@ -49,7 +49,8 @@ public final class PostgresProvider implements StoreProvider {
   public FencedStore openStore(
       StoreKind kind, StoreConfig config, Environment environment, DataSource dataSource) {
     checkKindAndShards(kind, config);
-    return createStore(kind, () -> config, environment, new ApplicationConnections(dataSource));
+    return createStore(
+        kind, () -> config, environment, new ApplicationConnections(dataSource, environment));
   }
 
   @Override

@@ -54,7 +54,7 @@ public final class FencedDataSource implements DataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return borrowConnection(pool::getConnection);
+    return borrowConnection(() -> store.borrowConnection(pool));
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.phasegate.internal.postgres.application;
 
 import static java.util.Objects.requireNonNull;
 
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.postgres.jdbc.ConnectionReserve;
 import io.phasegate.internal.postgres.jdbc.ConnectionSource;
 import io.phasegate.internal.postgres.jdbc.ForcedDescribe;
 import io.phasegate.internal.postgres.jdbc.HostStatuses;
@@ -10,6 +12,7 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.postgresql.jdbc.PgConnection;
@@ -24,12 +27,19 @@ public final class ApplicationConnections implements ConnectionSource {
 
   private record Settings(boolean autoCommit, int networkTimeoutMillis, Runnable restoreDescribe) {}
 
-  private final DataSource dataSource;
+  private final ConnectionReserve reserve;
   private final Map<Connection, Settings> formerSettings =
       Collections.synchronizedMap(new IdentityHashMap<>());
 
-  public ApplicationConnections(DataSource dataSource) {
-    this.dataSource = dataSource;
+  public ApplicationConnections(DataSource dataSource, Environment environment) {
+    reserve =
+        new ConnectionReserve(
+            dataSource::getConnection, ApplicationConnections::closeConnection, environment);
+  }
+
+  /** Borrows a connection for the application's own SQL, which the application closes. */
+  public Connection borrowForApplication() throws SQLException {
+    return reserve.borrowConnection();
   }
 
   /** Makes this thread's store calls within {@code action} use {@code connection}. */
@@ -49,8 +59,33 @@ public final class ApplicationConnections implements ConnectionSource {
 
   @Override
   public Connection borrowConnection() throws SQLException {
+    return prepareConnection(reserve::borrowConnection, ApplicationConnections::closeConnection);
+  }
+
+  @Override
+  public void returnConnection(Connection connection) {
+    restoreConnection(connection, ApplicationConnections::closeConnection);
+  }
+
+  @Override
+  public Connection borrowForCheck() throws SQLException {
+    return prepareConnection(reserve::borrowForCheck, reserve::returnAfterCheck);
+  }
+
+  @Override
+  public void returnAfterCheck(Connection connection) {
+    restoreConnection(connection, reserve::returnAfterCheck);
+  }
+
+  @Override
+  public void keepCheckConnection() {
+    reserve.keepConnection();
+  }
+
+  private Connection prepareConnection(
+      ConnectionReserve.Pool pool, Consumer<Connection> returnAction) throws SQLException {
     Connection connection =
-        hasCallerConnection() ? CALLER_CONNECTION.get() : dataSource.getConnection();
+        hasCallerConnection() ? CALLER_CONNECTION.get() : pool.borrowConnection();
     try {
       Settings settings =
           new Settings(
@@ -61,30 +96,35 @@ public final class ApplicationConnections implements ConnectionSource {
       formerSettings.put(connection, settings);
       return connection;
     } catch (SQLException e) {
-      releaseConnection(connection);
+      releaseConnection(connection, returnAction);
       throw e;
     }
   }
 
-  @Override
-  public void returnConnection(Connection connection) {
+  private void restoreConnection(Connection connection, Consumer<Connection> returnAction) {
     Settings settings = requireNonNull(formerSettings.remove(connection));
     settings.restoreDescribe().run();
     try {
-      try {
-        connection.setNetworkTimeout(Runnable::run, settings.networkTimeoutMillis());
-        connection.setAutoCommit(settings.autoCommit());
-      } finally {
-        releaseConnection(connection);
-      }
+      connection.setNetworkTimeout(Runnable::run, settings.networkTimeoutMillis());
+      connection.setAutoCommit(settings.autoCommit());
     } catch (SQLException e) {
-      LOGGER.debug("Returned a broken connection to the application's pool", e);
+      LOGGER.debug("Returning a broken connection to the application's pool", e);
+    } finally {
+      releaseConnection(connection, returnAction);
     }
   }
 
-  private void releaseConnection(Connection connection) throws SQLException {
+  private void releaseConnection(Connection connection, Consumer<Connection> returnAction) {
     if (!hasCallerConnection()) {
+      returnAction.accept(connection);
+    }
+  }
+
+  private static void closeConnection(Connection connection) {
+    try {
       connection.close();
+    } catch (SQLException e) {
+      LOGGER.debug("The application's pool failed to take a connection back", e);
     }
   }
 
@@ -101,5 +141,7 @@ public final class ApplicationConnections implements ConnectionSource {
 
   /** The application closes its pool. */
   @Override
-  public void close() {}
+  public void close() {
+    reserve.close();
+  }
 }

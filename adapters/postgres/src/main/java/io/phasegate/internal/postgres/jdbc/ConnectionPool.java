@@ -45,6 +45,7 @@ public final class ConnectionPool implements ConnectionSource {
   private final Supplier<JdbcUrl> url;
   private final Environment environment;
   private final GenericObjectPool<Connection> pool;
+  private final ConnectionReserve reserve;
 
   /** Also the monitor of {@link #borrowerCount}. */
   private final LoginLimiter limiter;
@@ -78,12 +79,15 @@ public final class ConnectionPool implements ConnectionSource {
     config.setTimeBetweenEvictionRuns(IDLE_TIMEOUT);
     config.setNumTestsPerEvictionRun(-1);
     pool = new GenericObjectPool<>(new ConnectionFactory(), config);
+    reserve =
+        new ConnectionReserve(
+            this::borrowUnvalidatedConnection, this::returnConnection, environment);
   }
 
   @Override
   public Connection borrowConnection() throws SQLException {
     while (true) {
-      Connection connection = borrowUnvalidatedConnection();
+      Connection connection = reserve.borrowConnection();
       long idleNanos = environment.getMonotonicNanos() - getLastUseNanos(connection);
       if (idleNanos <= MAX_UNVALIDATED_IDLE_TIME.toNanos()
           || connection.isValid(VALIDATION_TIMEOUT_SECONDS)) {
@@ -102,7 +106,16 @@ public final class ConnectionPool implements ConnectionSource {
   }
 
   @Override
-  public Connection borrowUnvalidatedConnection() throws SQLException {
+  public Connection borrowForCheck() throws SQLException {
+    return reserve.borrowForCheck();
+  }
+
+  @Override
+  public void returnAfterCheck(Connection connection) {
+    reserve.returnAfterCheck(connection);
+  }
+
+  private Connection borrowUnvalidatedConnection() throws SQLException {
     addBorrower();
     try {
       return pool.borrowObject();
@@ -204,6 +217,7 @@ public final class ConnectionPool implements ConnectionSource {
 
   @Override
   public void close() {
+    reserve.close();
     pool.close();
     abortConnections(connection -> true);
   }

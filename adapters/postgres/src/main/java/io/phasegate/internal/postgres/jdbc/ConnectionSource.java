@@ -12,12 +12,18 @@ public interface ConnectionSource extends AutoCloseable {
 
   Connection borrowConnection() throws SQLException;
 
-  /** Can return a connection that broke while idle, because it spends no round trip on a test. */
-  default Connection borrowUnvalidatedConnection() throws SQLException {
-    return borrowConnection();
-  }
-
   void returnConnection(Connection connection);
+
+  /**
+   * Borrows from the {@link ConnectionReserve}. Can return a connection that broke while idle,
+   * because it spends no round trip on a test.
+   */
+  Connection borrowForCheck() throws SQLException;
+
+  void returnAfterCheck(Connection connection);
+
+  /** See {@link ConnectionReserve#keepConnection}. A pool that has no size limit needs none. */
+  default void keepCheckConnection() {}
 
   /** Reports that the server of a borrowed connection has stopped. */
   void reportServerLoss(Connection connection) throws SQLException;

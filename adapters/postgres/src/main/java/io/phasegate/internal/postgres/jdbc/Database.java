@@ -43,7 +43,7 @@ public final class Database implements AutoCloseable {
 
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration PROBE_RESPONSE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CHECK_RESPONSE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration COUNT_RESPONSE_TIMEOUT = Duration.ofHours(6);
   private static final long BACKOFF_STEP_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 200;
@@ -53,6 +53,11 @@ public final class Database implements AutoCloseable {
     FOREGROUND,
     BACKGROUND,
     CONTROL,
+    /**
+     * A short query that writes nothing, on the {@link ConnectionReserve}. It is itself the test of
+     * its connection, and so has a short timeout.
+     */
+    CHECK,
     COUNT,
     COLUMNS
   }
@@ -62,11 +67,6 @@ public final class Database implements AutoCloseable {
     IDEMPOTENT,
     /** Idempotent, and also repeated while the store is suspended, because it has no epoch. */
     UNTIL_RESUMED,
-    /**
-     * Like {@link #UNTIL_RESUMED}, for a short query that writes nothing. It is itself the test of
-     * its connection, and so has a short timeout.
-     */
-    PROBE,
     AT_MOST_ONCE,
     /** Not even after a refusal, because the caller polls. */
     NEVER
@@ -110,7 +110,7 @@ public final class Database implements AutoCloseable {
       int threadCount =
           switch (callClass) {
             case FOREGROUND, BACKGROUND, COLUMNS -> concurrentCallCount;
-            case CONTROL, COUNT -> CONTROL_THREAD_COUNT;
+            case CONTROL, CHECK, COUNT -> CONTROL_THREAD_COUNT;
           };
       pools.put(
           callClass,
@@ -171,7 +171,9 @@ public final class Database implements AutoCloseable {
     result.whenComplete((value, error) -> pendingCalls.remove(call));
     if (closed) {
       result.completeExceptionally(createClosedError());
-    } else if (callClass != CallClass.CONTROL && pendingCalls.size() > MAX_PENDING_CALL_COUNT) {
+    } else if (callClass != CallClass.CONTROL
+        && callClass != CallClass.CHECK
+        && pendingCalls.size() > MAX_PENDING_CALL_COUNT) {
       result.completeExceptionally(
           new PhasegateException(
               ErrorCode.OVERLOADED,
@@ -312,8 +314,8 @@ public final class Database implements AutoCloseable {
       Connection connection;
       try {
         connection =
-            repetition == Repetition.PROBE
-                ? connections.borrowUnvalidatedConnection()
+            callClass == CallClass.CHECK
+                ? connections.borrowForCheck()
                 : connections.borrowConnection();
       } catch (SQLException e) {
         throw SqlErrors.createRefusal(e);
@@ -323,7 +325,11 @@ public final class Database implements AutoCloseable {
       } catch (SQLException e) {
         throw SqlErrors.translateError(e);
       } finally {
-        connections.returnConnection(connection);
+        if (callClass == CallClass.CHECK) {
+          connections.returnAfterCheck(connection);
+        } else {
+          connections.returnConnection(connection);
+        }
       }
     }
 
@@ -347,7 +353,7 @@ public final class Database implements AutoCloseable {
         }
         return value;
       } catch (SQLException e) {
-        if (e.getCause() instanceof SocketTimeoutException && repetition != Repetition.PROBE) {
+        if (e.getCause() instanceof SocketTimeoutException && callClass != CallClass.CHECK) {
           abandonedCommits.addBackend(backendId);
         } else if (SqlErrors.isReadOnlyViolation(e)
             && (isRestricted || !abandonedCommits.isEmpty())) {
@@ -383,8 +389,8 @@ public final class Database implements AutoCloseable {
     }
 
     private Duration getResponseTimeout() {
-      if (repetition == Repetition.PROBE) {
-        return PROBE_RESPONSE_TIMEOUT;
+      if (callClass == CallClass.CHECK) {
+        return CHECK_RESPONSE_TIMEOUT;
       }
       return callClass == CallClass.COUNT || callClass == CallClass.COLUMNS
           ? COUNT_RESPONSE_TIMEOUT
@@ -405,7 +411,7 @@ public final class Database implements AutoCloseable {
     private boolean isRepeatable(PhasegateException failure) {
       return switch (repetition) {
         case IDEMPOTENT -> failure.isRetryable();
-        case UNTIL_RESUMED, PROBE ->
+        case UNTIL_RESUMED ->
             failure.isRetryable()
                 || (failure.getCause() instanceof SQLException error
                     && SqlErrors.isSuspension(error));

@@ -114,13 +114,13 @@ public abstract class PostgresStore implements FencedStore {
 
   @Override
   public final CompletableFuture<Empty> checkLink(int shard) {
-    return runFleetStatements(Repetition.PROBE);
+    return runFleetStatements(CallClass.CHECK);
   }
 
   @Override
   public final CompletableFuture<Empty> announceSession(int shard, MemberIdentity identity) {
     return runFleetStatements(
-        Repetition.UNTIL_RESUMED,
+        CallClass.CONTROL,
         Sql.of(
             "INSERT INTO phasegate.announced_sessions VALUES ($1, $2) ON CONFLICT DO NOTHING",
             identity.getSessionId(),
@@ -141,10 +141,10 @@ public abstract class PostgresStore implements FencedStore {
    * Every process sends these several times a second, so they lack the settings of a {@link
    * Pipeline}, which cost more than they do.
    */
-  private CompletableFuture<Empty> runFleetStatements(Repetition repetition, Sql... statements) {
+  private CompletableFuture<Empty> runFleetStatements(CallClass callClass, Sql... statements) {
     return database.submitCall(
-        CallClass.CONTROL,
-        repetition,
+        callClass,
+        Repetition.UNTIL_RESUMED,
         connection -> {
           Sql check = Sql.of("$1 FROM phasegate.wait_for_restore()", recovery.createServingCheck());
           Sql request = Sql.join(";", Stream.concat(Stream.of(check), Stream.of(statements)));
@@ -179,9 +179,14 @@ public abstract class PostgresStore implements FencedStore {
   }
 
   @Override
+  public final void prepareFenceChecks() {
+    getConnections().keepCheckConnection();
+  }
+
+  @Override
   public final CompletableFuture<Empty> checkFence(CheckFenceRequest request) {
     return callFenced(
-        CallClass.CONTROL,
+        CallClass.CHECK,
         request.getHeader(),
         session -> {
           session.pipeline().commit();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.store.SchemaStore;
 import io.phasegate.core.store.SqlSession;
 import io.phasegate.core.store.SqlStore;
+import io.phasegate.internal.postgres.application.ApplicationConnections;
 import io.phasegate.internal.postgres.application.ApplicationSession;
 import io.phasegate.internal.postgres.application.CheckedConnections;
 import io.phasegate.internal.postgres.application.PrimaryLeases;
@@ -57,6 +58,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
 
 /** The table store on one PostgreSQL database, and the adoption of its existing tables. */
 public final class PostgresTable extends PostgresStore implements SqlStore, SchemaStore {
@@ -229,6 +231,13 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
             Stream.of(Inbox.getRecordTable(format), Outbox.getRecordTable(format)),
             catalog.findRowTable(format).stream())
         .toList();
+  }
+
+  @Override
+  public Connection borrowConnection(DataSource pool) throws SQLException {
+    return getConnections() instanceof ApplicationConnections connections
+        ? connections.borrowForApplication()
+        : pool.getConnection();
   }
 
   @Override
