@@ -10,6 +10,7 @@ import io.phasegate.internal.format.json.DirectJsonCodec;
 import io.phasegate.internal.format.json.JsonComparison;
 import io.phasegate.internal.format.json.JsonOmissions;
 import io.phasegate.internal.format.json.JsonTrees;
+import io.phasegate.internal.format.json.WrittenTimes;
 import io.phasegate.internal.format.merge.FieldDiff;
 import io.phasegate.internal.format.merge.FieldPatch;
 import io.phasegate.internal.format.merge.Trial;
@@ -115,6 +116,10 @@ public record Version(int number, Codec<Object> codec, Shape shape, JsonComparis
       checkPreserved(payload, decoded);
       if (codec instanceof JsonCodec<?> json) {
         Optional<String> loss = JsonOmissions.findLoss(json, value, decoded, acceptsDefaults);
+        // What the codec rounds in a converter's result is kept in a residual.
+        if (loss.isEmpty() && !acceptsDefaults) {
+          loss = WrittenTimes.findChange(shape, value, decoded);
+        }
         if (loss.isPresent()) {
           throw new JsonComparison.LossException(loss.get());
         }
