@@ -293,4 +293,22 @@ class StoredValueTest {
   private static Envelope createEnvelope(ByteString payload) {
     return Envelope.newBuilder().setVersion(1).setPayload(payload).build();
   }
+
+  @Test
+  void stagesNoRecordThatContradictsALosslessDeclaration() {
+    record OldAddress(String zip) {}
+    record Address(int zip) {}
+    Format<OldAddress> oldBuild = Format.define("record", 1, JsonCodec.of(OldAddress.class));
+    Format<Address> newBuild =
+        oldBuild.addVersion(
+            2,
+            JsonCodec.of(Address.class),
+            Converter.<OldAddress, Address>of(old -> new Address(Integer.parseInt(old.zip())))
+                .declareLossless(),
+            Converter.of(address -> new OldAddress(Integer.toString(address.zip()))));
+    Envelope stored = oldBuild.encode(new OldAddress("02134"), States.ONLY_V1, null);
+
+    assertThatThrownBy(() -> newBuild.convertForStaging(stored, States.CONTRACTED))
+        .hasMessageContaining("is declared lossless but loses field=[zip]");
+  }
 }

@@ -20,6 +20,16 @@ interface LeaseWork {
     return terms.getBatchBytes();
   }
 
+  /** Returns whether {@link #writeBatch} may get the records of one scan in several parts. */
+  default boolean acceptsPartialResults() {
+    return true;
+  }
+
+  /** Returns whether the locator of a record can be compared with the end of a range. */
+  default boolean hasOrderedLocators() {
+    return false;
+  }
+
   BatchConversion createConversion(ScanResponse scan);
 
   CompletableFuture<BatchResult> writeBatch(ScanResponse scan, BatchConversion.Result batch);

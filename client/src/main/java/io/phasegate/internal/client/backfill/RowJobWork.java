@@ -113,6 +113,12 @@ record RowJobWork(
                     .build());
   }
 
+  /** {@link JobPageSize} keeps the batches of a slow function short. */
+  @Override
+  public boolean acceptsPartialResults() {
+    return false;
+  }
+
   @Override
   public BatchConversion createConversion(ScanResponse scan) {
     return new BatchConversion(this::applyFunction, listPendingRows(scan.getRecordsList()));

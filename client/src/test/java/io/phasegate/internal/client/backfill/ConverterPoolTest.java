@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -145,5 +146,33 @@ class ConverterPoolTest {
                 .setVersion(1)
                 .setPayload(ByteString.copyFromUtf8("{\"name\":\"" + name + "\"}")))
         .build();
+  }
+
+  @Test
+  void returnsEachRecordInOnePartialResultAndOmitsThoseBeyondTheRange() {
+    List<BatchConversion.Result> results = new ArrayList<>();
+    AtomicReference<BatchConversion> batch = new AtomicReference<>();
+    batch.set(
+        new BatchConversion(
+            record -> {
+              if (record.getLocator().toStringUtf8().equals("c")) {
+                results.add(batch.get().takePartialResult().orElseThrow());
+                batch.get().limitRange(ByteString.copyFromUtf8("e"));
+              }
+              return record.getEnvelope();
+            },
+            Stream.of("a", "b", "c", "d", "e").map(ConverterPoolTest::createRecord).toList()));
+
+    batch.get().convertRemaining(() -> true);
+    results.add(batch.get().getCompletion().join());
+
+    assertThat(results)
+        .noneMatch(BatchConversion.Result::isWhole)
+        .extracting(
+            result ->
+                result.records().stream()
+                    .map(record -> record.getLocator().toStringUtf8())
+                    .toList())
+        .containsExactly(List.of("a", "b"), List.of("c", "d"));
   }
 }
