@@ -7,10 +7,14 @@ import io.phasegate.internal.coordinator.log.ZeroCount;
 import io.phasegate.internal.coordinator.state.VersionRegistry;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.membership.ExternalServer;
+import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.spi.BuildCompatibility;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.StagingCounts;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.protocol.VersionLayout;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -189,10 +194,32 @@ public final class ZeroCountCollector {
           && !tally.submitting
           && !isAwaitingShard(tally)) {
         tally.submitting = true;
-        term.appendCommand(LogCommand.newBuilder().setZeroCount(tally.count))
-            .whenComplete((result, error) -> tally.submitting = false);
+        submitProof(tally.count.build()).whenComplete((result, error) -> tally.submitting = false);
       }
     }
+  }
+
+  /**
+   * The proof for a rolled-back version admits other converters. No count includes the table-backed
+   * entries, and only the pinned converters can convert those back, so they are dropped first.
+   */
+  private CompletableFuture<AdminResult> submitProof(ZeroCount count) {
+    LogCommand.Builder proof = LogCommand.newBuilder().setZeroCount(count);
+    return mayHaveRolledBackEntries(count)
+        ? term.appendCommand(LogCommand.newBuilder().setAlteredTableFormat(count.getFormat()))
+            .thenCompose(unused -> term.appendCommand(proof))
+        : term.appendCommand(proof);
+  }
+
+  private boolean mayHaveRolledBackEntries(ZeroCount count) {
+    FleetState state = term.getState().getSteps().getCommittedState();
+    FormatState format = state.getFormatsOrThrow(count.getFormat());
+    return count.getVersion() > format.getWriteVersion()
+        && BuildCompatibility.findRegisteredVersion(format, count.getVersion())
+            .filter(VersionLayout::hasConverter)
+            .isPresent()
+        && state.getCacheBindingsList().stream()
+            .anyMatch(binding -> binding.getTableFormat().equals(count.getFormat()));
   }
 
   private Tally startTally(ZeroCount count) {

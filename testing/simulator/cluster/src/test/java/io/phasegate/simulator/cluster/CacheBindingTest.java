@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -328,6 +329,45 @@ class CacheBindingTest extends AccountFixture {
         new AccountV1(2, ""),
         /* expectsHit= */ false);
     assertThat(cluster.getStatus().getCommittedState().getCacheBindingsList()).isEmpty();
+  }
+
+  @Test
+  void missesCopyThatRolledBackConvertersHaveComputed() {
+    Function<Long, Format<AccountV2>> createBuild =
+        factor ->
+            OLD_BUILD.addVersion(
+                2,
+                JsonCodec.of(AccountV2.class),
+                old -> new AccountV2(old.balance() * factor, ""),
+                account -> new AccountV1(account.balance() / factor, ""));
+    Application<AccountV1> old = startCachingApplication("old", OLD_BUILD);
+    old.put("key", new AccountV1(19, "")).getOrThrow();
+    old.stop();
+    Format<AccountV2> faultyBuild = createBuild.apply(10L);
+    Application<AccountV2> faulty = startCachingApplication("faulty", faultyBuild);
+    Application<AccountV2> worker = startApplication("worker", faultyBuild);
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    assertLookup(
+        faulty.client.getReadThroughCache(faultyBuild, "row:"),
+        new AccountV2(190, ""),
+        /* expectsHit= */ false);
+    // The worker converts the row back, but not its entry.
+    IntStream.rangeClosed(1, 3)
+        .forEach(number -> simulation.getNetwork().dropTraffic("worker", "cache-" + number));
+    cluster.rollBackChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+    faulty.stop();
+    worker.stop();
+
+    Format<AccountV2> correctedBuild = createBuild.apply(100L);
+    ReadThroughCache<AccountV2> cache =
+        startCachingApplication("corrected", correctedBuild)
+            .client
+            .getReadThroughCache(correctedBuild, "row:");
+
+    assertLookup(cache, new AccountV2(1900, ""), /* expectsHit= */ false);
+    assertLookup(cache, new AccountV2(1900, ""), /* expectsHit= */ true);
   }
 
   @Test
