@@ -17,10 +17,12 @@ final class CombinableSet {
 
   private final Key key;
   private final int keyHash;
+  private final SetCommands commands;
   private final Supplier<CompletableFuture<Long>> restarter;
 
   /** {@code restarter} runs the set by itself. */
-  CombinableSet(Key key, Supplier<CompletableFuture<Long>> restarter) {
+  CombinableSet(Key key, SetCommands commands, Supplier<CompletableFuture<Long>> restarter) {
+    this.commands = commands;
     this.key = key;
     this.keyHash = key.hashCode();
     this.restarter = restarter;
@@ -38,6 +40,7 @@ final class CombinableSet {
 
   /** Ends with {@code sent}, unless that fails, perhaps because of its own value or session. */
   void completeAfter(CombinableSet sent) {
+    sent.commands.addEarlierSet(commands);
     completeLike(sent.result.exceptionallyCompose(error -> restarter.get()));
   }
 }

@@ -68,7 +68,9 @@ final class SequencedSet {
   }
 
   private boolean isEnabled() {
+    // A sequencer tells no set about the pending ones of its own build.
     return roundCount < MAX_ROUND_COUNT
+        && progress.erasedFields == null
         && commands.unmerged.getSerializedSize() <= MAX_ANNOUNCED_BYTES;
   }
 

@@ -3,11 +3,14 @@ package io.phasegate.internal.client.cache;
 import io.phasegate.core.format.Format;
 import io.phasegate.internal.client.operation.Attempt;
 import io.phasegate.internal.format.ValueSnapshot;
+import io.phasegate.internal.format.merge.ErasedFields;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.Residual;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the commands of one attempt of a {@code set}. */
@@ -25,6 +28,9 @@ final class SetCommands {
 
   private final ValueSnapshot<?> value;
   private final EntryCommand template;
+
+  /** The values of the sets that were combined with this one, and take effect just before it. */
+  private final List<Envelope> earlierValues = new ArrayList<>();
 
   SetCommands(
       Attempt attempt, Format<?> format, String key, ValueSnapshot<?> value, long ttlMillis) {
@@ -66,7 +72,44 @@ final class SetCommands {
         .setKind(EntryCommand.Kind.SET)
         .clearReadableVersions()
         .setTtlMillis(ttlMillis)
-        .setEnvelope(previous == null ? unmerged : value.encodeRecord(state, previous));
+        .setEnvelope(
+            previous == null ? unmerged : value.encodeRecord(state, applyEarlierValues(previous)));
+  }
+
+  /** Requires that this set has sent nothing yet. */
+  void addEarlierSet(SetCommands earlier) {
+    earlierValues.add(earlier.unmerged);
+  }
+
+  /** This set replaces those values, but not what they have erased. */
+  private Envelope applyEarlierValues(Envelope previous) {
+    Envelope result = previous;
+    for (Envelope earlier : earlierValues) {
+      if (isErasable(result)) {
+        result = format.addHiddenFields(earlier, state, result);
+      }
+    }
+    return result;
+  }
+
+  private boolean isErasable(Envelope entry) {
+    return ErasedFields.isErasable(format.getNewestVersion(), entry);
+  }
+
+  boolean isErasable(EntryReply reply) {
+    return Replies.hasEnvelope(reply) && isErasable(Replies.parseEnvelope(reply));
+  }
+
+  /**
+   * Returns null if {@code written} has all the fields of newer builds that {@code previous} has.
+   */
+  @Nullable ErasedFields findErasedFields(EntryReply previous, Envelope written) {
+    if (!isErasable(previous)) {
+      return null;
+    }
+    ErasedFields erased =
+        new ErasedFields(format.getNewestVersion(), Replies.parseEnvelope(previous), written);
+    return erased.isEmpty() ? null : erased;
   }
 
   EntryCommand.Builder createSetOverEntry(@Nullable EntryReply previous) {

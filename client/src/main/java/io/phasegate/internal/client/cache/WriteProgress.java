@@ -1,6 +1,7 @@
 package io.phasegate.internal.client.cache;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.internal.format.merge.ErasedFields;
 import io.phasegate.protocol.Announcer;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.SequenceRange;
@@ -53,6 +54,12 @@ final class WriteProgress {
   /** Whether a set has seen a residual that it replaces, and that an older build would keep. */
   boolean replacesResidual;
 
+  /** Whether a set has seen an entry from which it may erase the fields of a newer build. */
+  boolean hasSeenErasableEntry;
+
+  /** What the latest merge of a set has erased, or null if nothing. */
+  @Nullable ErasedFields erasedFields;
+
   /** Null until the first refusal. */
   @Nullable WritePriority contendedPriority;
 
@@ -87,6 +94,11 @@ final class WriteProgress {
     minOrder = order;
     lastWrite = SentWrite.createSequenced(order, revision);
     announcedRangeEnd = null;
+  }
+
+  /** Returns whether a later set of the same build may have another result without this one. */
+  boolean mayErase() {
+    return erasedFields != null || (hasSeenErasableEntry && lastWrite == null);
   }
 
   /** Requires that nothing sent so far can take effect. */
