@@ -173,7 +173,7 @@ public final class MergeValidator {
    */
   private static boolean isLookedUp(Conversion conversion, String pattern) {
     return IntStream.range(0, SampleGenerator.TEXT_STYLE_COUNT)
-        .mapToObj(index -> SampleGenerator.generateSample(conversion.source(), index, 2))
+        .mapToObj(index -> conversion.samples().generateSample(conversion.source(), index, 2))
         .filter(Objects::nonNull)
         .anyMatch(sample -> Trial.runOrElse(() -> rejectsNull(conversion, sample, pattern), false));
   }
