@@ -35,7 +35,8 @@ public interface CachePrimaries {
 
   /**
    * Finds the current primary, or fails if there is no usable one. If that continues the history of
-   * {@code grant}, the result includes the granted server wherever it answers.
+   * {@code grant}, the result includes the granted server wherever it answers, unless it may have
+   * loaded a snapshot since the grant.
    */
   CompletableFuture<Topology> discoverTopology(int group, PrimaryGrant grant);
 }

@@ -4,7 +4,6 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CopiedEntry;
-import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import java.time.Duration;
@@ -21,6 +20,13 @@ import java.util.function.Function;
 final class EntryCopier {
   private static final Duration PASS_INTERVAL = Duration.ofSeconds(2);
   private static final Duration START_CHECK_TIMEOUT = Duration.ofMillis(500);
+
+  /** What a peer knows about cache-only entries. */
+  private enum PeerMemory {
+    LOST,
+    UNWRITTEN,
+    MAY_HOLD_ENTRIES
+  }
 
   private final Environment environment;
   private final FencedReplica target;
@@ -76,12 +82,14 @@ final class EntryCopier {
           .thenApply(reply -> EntryScans.parsePage(FunctionCall.ENTRY_KEY_PREFIX, reply))
           .thenCompose(
               page ->
-                  refuseAbsentKeys(state, page)
+                  updateRefusal(
+                          state,
+                          !page.entries().stream().allMatch(EntryScans.ListedEntry::tableBacked))
                       .thenCompose(unused -> copyEntries(state, page))
                       .thenApply(unused -> page.nextCursor()))
           .exceptionallyCompose(
               error ->
-                  permitAbsentKeys(state, PhasegateException.from(error))
+                  updateRefusal(state, /* hasFoundEntry= */ false)
                       .thenCompose(unused -> CompletableFuture.failedFuture(error)))
           .whenComplete(
               (nextCursor, error) -> {
@@ -103,39 +111,42 @@ final class EntryCopier {
     }
   }
 
-  /**
-   * Returns whether the target must refuse absent keys from its start. A peer that is silent may
-   * hold any entry.
-   */
+  /** Returns whether the target must refuse absent keys from its start. */
   CompletableFuture<Boolean> checkPeersAtStart() {
     return mayPeersHoldEntries(/* hasFoundEntry= */ false)
-        .exceptionally(error -> false)
         .applyToEither(
             Futures.createDelay(environment, START_CHECK_TIMEOUT).thenApply(unused -> true),
             Function.identity());
   }
 
   /** Keeps the target from forming a majority for a miss. */
-  private CompletableFuture<?> refuseAbsentKeys(ReplicaState state, EntryScans.Page page) {
-    return mayPeersHoldEntries(
-            !page.entries().stream().allMatch(EntryScans.ListedEntry::tableBacked))
-        .thenCompose(flag -> setAwaitsCopies(state, flag));
+  private CompletableFuture<?> updateRefusal(ReplicaState state, boolean hasFoundEntry) {
+    return mayPeersHoldEntries(hasFoundEntry).thenCompose(flag -> setAwaitsCopies(state, flag));
   }
 
   /** False if a peer has lost its memory too, because the remaining server is no majority. */
   private CompletableFuture<Boolean> mayPeersHoldEntries(boolean hasFoundEntry) {
-    return Futures.collectResults(peers.stream().map(FencedReplica::loadState).toList())
+    return Futures.collectResults(peers.stream().map(EntryCopier::inspectPeer).toList())
         .thenApply(
-            states ->
-                states.stream().noneMatch(ReplicaState::copying)
-                    && (hasFoundEntry || states.stream().anyMatch(peer -> peer.writeCount() > 0)));
+            memories ->
+                !memories.contains(PeerMemory.LOST)
+                    && (hasFoundEntry || memories.contains(PeerMemory.MAY_HOLD_ENTRIES)));
   }
 
-  /** A peer that is only slow still has its entries. */
-  private CompletableFuture<?> permitAbsentKeys(ReplicaState state, PhasegateException failure) {
-    return failure.getCode() == ErrorCode.TIMEOUT
-        ? CompletableFuture.allOf()
-        : setAwaitsCopies(state, false).handle((reply, error) -> true);
+  /** A peer that does not answer may be the only holder of any entry. */
+  private static CompletableFuture<PeerMemory> inspectPeer(FencedReplica peer) {
+    return peer.findState()
+        .thenApply(
+            found ->
+                found
+                    .filter(state -> !state.copying())
+                    .map(
+                        state ->
+                            state.writeCount() > 0
+                                ? PeerMemory.MAY_HOLD_ENTRIES
+                                : PeerMemory.UNWRITTEN)
+                    .orElse(PeerMemory.LOST))
+        .exceptionally(error -> PeerMemory.MAY_HOLD_ENTRIES);
   }
 
   private CompletableFuture<FunctionReply> setAwaitsCopies(ReplicaState state, boolean flag) {

@@ -12,6 +12,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RequestHeader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -161,10 +162,20 @@ final class FencedReplica {
 
   /** Like {@link #readFence}, with an empty state for a server that has no fence. */
   CompletableFuture<FleetState> findFence() {
+    return findState()
+        .thenApply(state -> state.map(ReplicaState::fence).orElse(FleetState.getDefaultInstance()));
+  }
+
+  /** Like {@link #loadState}, and empty for a server that has no fence. */
+  CompletableFuture<Optional<ReplicaState>> findState() {
     FleetState noFence = FleetState.getDefaultInstance();
     return connection
         .callFunction(createFenceCall(noFence), noFence)
-        .thenApply(reply -> reply.readText().equals("UNFENCED") ? noFence : adoptFence(reply));
+        .thenApply(
+            reply ->
+                reply.readText().equals("UNFENCED")
+                    ? Optional.empty()
+                    : Optional.of(readState(reply)));
   }
 
   /**

@@ -13,7 +13,9 @@ import io.phasegate.protocol.PrimaryGrant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -34,6 +36,9 @@ final class PrimaryDiscovery {
   private final PrimaryConfig config;
   private final Sentinels sentinels;
 
+  /** For the granted and the latest primary: {@link ServerInfo#getReplicationInputBytes}. */
+  private final Map<String, Long> inputBytesByReplicationId = new ConcurrentHashMap<>();
+
   PrimaryDiscovery(RedisClient client, Environment environment, PrimaryConfig config) {
     this.client = client;
     this.environment = environment;
@@ -52,6 +57,9 @@ final class PrimaryDiscovery {
         .thenCompose(
             primary -> {
               ServerStatus status = primary.toStatus();
+              inputBytesByReplicationId.keySet().retainAll(List.of(grant.getReplicationId()));
+              inputBytesByReplicationId.put(
+                  status.replicationId(), primary.info().getReplicationInputBytes());
               boolean isVacant = grant.getMode() == PrimaryGrant.Mode.VACANT;
               if (!isVacant && status.replicationId().equals(grant.getReplicationId())) {
                 return CompletableFuture.completedFuture(new Topology(status, List.of()));
@@ -90,9 +98,13 @@ final class PrimaryDiscovery {
             });
   }
 
-  /** An endpoint no longer leads to the granted server, but its successor lists it as a replica. */
+  /**
+   * An endpoint no longer leads to the granted server, but its successor lists it as a replica.
+   * Omits it if a snapshot may have replaced its writes.
+   */
   private CompletableFuture<List<ServerStatus>> findGrantedServer(
       PrimaryGrant grant, Probe primary, Supplier<CompletableFuture<ServerInfo>> grantedInfo) {
+    long formerInputBytes = inputBytesByReplicationId.getOrDefault(grant.getReplicationId(), 0L);
     List<CompletableFuture<Probe>> probes = new ArrayList<>();
     probes.add(
         grantedInfo.get().thenApply(info -> new Probe(Address.parse(grant.getAddress()), info)));
@@ -105,7 +117,10 @@ final class PrimaryDiscovery {
                     pending.thenAccept(
                         probe -> {
                           if (probe.info().getRunId().equals(grant.getRunId())) {
-                            found.complete(List.of(probe.toStatus()));
+                            found.complete(
+                                probe.info().hasLoadedNoSnapshot(formerInputBytes)
+                                    ? List.of(probe.toStatus())
+                                    : List.of());
                           }
                         }))
             .toList();

@@ -49,6 +49,31 @@ record ServerInfo(Map<String, String> fields) {
         .toList();
   }
 
+  /** Returns the bytes that the process has received as a replica, or -1 if it does not tell. */
+  long getReplicationInputBytes() {
+    return getNumber("total_net_repl_input_bytes");
+  }
+
+  /**
+   * Returns whether this former primary has since received only the stream that follows its own
+   * last write. The replication IDs do not show that: it can load an older snapshot under its own
+   * ID from a server that is still its replica. A reset of the statistics could hide the snapshot's
+   * bytes, but a snapshot also replaces the backlog.
+   *
+   * @param formerInputBytes at most its {@link #getReplicationInputBytes} while it was the primary
+   */
+  boolean hasLoadedNoSnapshot(long formerInputBytes) {
+    long firstOffset = getNumber("second_repl_offset");
+    long streamBytes = getNumber("slave_read_repl_offset") + 1 - firstOffset;
+    return getReplicationInputBytes() >= 0
+        && getReplicationInputBytes() - formerInputBytes == streamBytes
+        && getNumber("repl_backlog_first_byte_offset") < firstOffset;
+  }
+
+  private long getNumber(String name) {
+    return Long.parseLong(fields.getOrDefault(name, "-1"));
+  }
+
   ServerStatus toStatus(Address address) {
     return new ServerStatus(
         address.toString(),

@@ -25,10 +25,9 @@ local FILTER_BIT_COUNT = 2 ^ 25
 local RECENT_KEYS = 'phasegate:v1:recent'
 local MAX_RECENT_KEY_COUNT = 2 ^ 20
 
--- Whether an incarnation refuses the keys that it has yet to copy. Only the coordinator ends that when a
--- peer fails, so it expires within the time for which a client retries.
+-- Whether an incarnation refuses the keys that it has yet to copy. That lasts until the copy has ended,
+-- or the coordinator has found a second server that has lost its memory.
 local AWAITED_COPIES = 'phasegate:v1:awaited'
-local AWAITED_COPIES_TTL_MILLIS = 10000
 
 local ZERO = '0000000000000000'
 local NO_ORDER = ZERO .. ZERO .. ZERO
@@ -669,7 +668,8 @@ end
 local function set_awaits_copies(control, incarnation, flag)
   if incarnation == control.incarnation then
     redis.call('HSET', AWAITED_COPIES, incarnation, flag)
-    redis.call('PEXPIRE', AWAITED_COPIES, AWAITED_COPIES_TTL_MILLIS)
+    -- Release 0.4.0 has set a TTL.
+    redis.call('PERSIST', AWAITED_COPIES)
   end
   return {}
 end
@@ -677,7 +677,7 @@ end
 local function finish_copy(control, incarnation)
   if incarnation == control.incarnation then
     redis.call('HSET', CONTROL, 'ready_run_id', control.run_id)
-    redis.call('UNLINK', RECENT_KEYS)
+    redis.call('UNLINK', RECENT_KEYS, AWAITED_COPIES)
   end
   return {}
 end
@@ -897,7 +897,7 @@ local function raise_fence(run_id, epoch, cluster_id, fence, generation, token, 
   elseif not control and not may_install then
     return {'UNFENCED'}
   elseif not control then
-    redis.call('UNLINK', CONTROL, WRITTEN_KEYS, RECENT_KEYS)
+    redis.call('UNLINK', CONTROL, WRITTEN_KEYS, RECENT_KEYS, AWAITED_COPIES)
     redis.call('SETBIT', WRITTEN_KEYS, FILTER_BIT_COUNT, 1)
     redis.call('HSET', RECENT_KEYS, '', 0)
     redis.call('HSET', CONTROL, 'run_id', run_id, 'incarnation', incarnation,

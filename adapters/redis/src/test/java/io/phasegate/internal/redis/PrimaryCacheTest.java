@@ -145,6 +145,56 @@ class PrimaryCacheTest extends CacheConformance {
   }
 
   @Test
+  void provesHandoverOfPrimaryThatBeganAsReplica() throws Exception {
+    writeReplicatedEntry();
+    servers.handOver();
+    servers.attachReplica();
+    grantPrimary(/* keepsEntries= */ true);
+    installGrant(/* epoch= */ 2);
+
+    servers.handOver();
+    servers.attachReplica();
+
+    assertThat(awaitResult(store.discoverTopology(0, grant)).otherServers()).hasSize(1);
+  }
+
+  @Test
+  void provesNoHandoverAfterPrimaryLoadedSnapshotOfItsReplica() throws Exception {
+    RedisServer former = servers.getPrimary();
+    RedisServer successor = servers.getReplica();
+    writeReplicatedEntry();
+    // The replica's link then stays up, but leads to a paused server.
+    RedisServer relay =
+        new RedisServer(
+            directory.resolve("relay"),
+            "--replicaof",
+            "127.0.0.1",
+            Integer.toString(former.getPort()),
+            "--repl-diskless-sync-delay",
+            "0");
+    resources.push(relay);
+    waitUntil(() -> relay.readInfoField("master_link_status").equals("up"));
+    successor.sendCommand("REPLICAOF 127.0.0.1 " + relay.getPort());
+    waitUntil(
+        () ->
+            relay.readInfoField("slave0").contains("state=online")
+                && successor.readInfoField("master_link_status").equals("up"));
+    relay.sendSignal("STOP");
+    awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
+
+    former.sendCommand("REPLICAOF 127.0.0.1 " + successor.getPort());
+    waitUntil(() -> former.readInfoField("master_link_status").equals("up"));
+    servers.promoteReplica();
+    waitUntil(
+        () ->
+            former.readInfoField("master_replid").equals(successor.readInfoField("master_replid")));
+
+    assertThat(hasEntry()).as("the successor has the invalidated entry").isTrue();
+    assertThat(former.readInfoField("master_replid2")).isEqualTo(grant.getReplicationId());
+    assertThat(awaitResult(store.discoverTopology(0, grant)).otherServers()).isEmpty();
+  }
+
+  @Test
   void invalidatesKeptEntryBeforeItsGrantIsInstalled() throws Exception {
     writeReplicatedEntry();
     servers.handOver();

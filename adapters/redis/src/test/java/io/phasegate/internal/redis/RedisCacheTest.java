@@ -1077,11 +1077,20 @@ class RedisCacheTest extends CacheConformance {
     waitUntilHealthContains(switched, "waits for the backfill");
 
     assertFailure(sendRead(3, 1), ErrorCode.UNAVAILABLE);
-    assertThat(Long.parseLong(server.sendCommand("PTTL phasegate:v1:awaited").substring(1)))
-        .as("the time until it answers without the coordinator")
-        .isBetween(1L, 10_000L);
-    peer.sendCommand("FLUSHALL");
+    assertThat(server.sendCommand("PTTL phasegate:v1:awaited"))
+        .as("the refusal does not expire")
+        .isEqualTo(":-1");
+    peer.kill();
     waitUntilHealthContains(switched, "which failed");
+    assertFailure(sendRead(3, 1), ErrorCode.UNAVAILABLE);
+
+    peer.restart();
+    for (int attemptCount = 0;
+        attemptCount < 600 && sendRead(3, 1).handle((reply, error) -> error != null).join();
+        attemptCount++) {
+      restoreFence(0, switched);
+      advanceTime(Duration.ofMillis(100));
+    }
     assertThat(awaitResult(sendRead(3, 1)).getRevision()).isZero();
   }
 
