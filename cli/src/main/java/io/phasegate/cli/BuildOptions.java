@@ -58,6 +58,12 @@ final class BuildOptions {
     if (build.getCapabilitiesCount() == 0) {
       throw new PhasegateException(ErrorCode.INVALID_ARGUMENT, "file=" + file + " lists no format");
     }
+    if (!build.hasClusterVersions()) {
+      throw new PhasegateException(
+          ErrorCode.NOT_ADMITTED,
+          "file=%s has no clusterVersions, like a manifest of release 0.3.0, whose library cannot connect; build the service with the cluster's release, and run `phasegate manifest --json` again"
+              .formatted(file));
+    }
     return build
         .setService(Objects.requireNonNullElse(service, build.getService()))
         .setBuild(Objects.requireNonNullElse(buildName, build.getBuild()))

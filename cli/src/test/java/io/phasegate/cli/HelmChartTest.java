@@ -13,6 +13,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.harness.servers.FreePorts;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.rpc.tls.CertificateAuthority;
 import io.phasegate.protocol.StoreKind;
@@ -174,7 +175,10 @@ class HelmChartTest {
     Files.writeString(
         pods.createMount("gate", "/build").resolve("web.json"),
         JsonFormat.printer()
-            .print(ServiceBuild.newBuilder().addCapabilities(format.getCapability())));
+            .print(
+                ServiceBuild.newBuilder()
+                    .setClusterVersions(ClusterVersions.SUPPORTED)
+                    .addCapabilities(format.getCapability())));
     String job =
         Files.readString(EXAMPLE_DIRECTORY.resolve("gate-job.yaml")).replace("web.jar", "web.json");
     return pods.startPod(

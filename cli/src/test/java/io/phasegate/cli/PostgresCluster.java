@@ -4,6 +4,7 @@ import io.phasegate.client.Phasegate;
 import io.phasegate.core.format.SqlTable;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.ServiceBuild;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,6 +85,7 @@ final class PostgresCluster implements AutoCloseable {
   Path writeManifest(SqlTable... tables) throws IOException {
     ServiceBuild build =
         ServiceBuild.newBuilder()
+            .setClusterVersions(ClusterVersions.SUPPORTED)
             .setService("shop")
             .setBuild("v" + tables[0].getVersion())
             .addAllCapabilities(Stream.of(tables).map(SqlTable::getCapability).toList())

@@ -10,6 +10,7 @@ import io.phasegate.core.format.Codec;
 import io.phasegate.core.format.Format;
 import io.phasegate.internal.cli.plan.DryRun;
 import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
@@ -78,6 +79,7 @@ class ReleaseCommandsTest {
     Format<?> format = Ratings.NEW_FORMAT;
     ServiceBuild build =
         ServiceBuild.newBuilder()
+            .setClusterVersions(ClusterVersions.SUPPORTED)
             .setService("web")
             .setBuild("new")
             .addCapabilities(format.getCapability())
@@ -192,6 +194,23 @@ class ReleaseCommandsTest {
                 .callStores(stores -> dryRun.createReport(stores, staleState))
                 .checkedRecordCount())
         .isEqualTo(3);
+  }
+
+  @Test
+  void refusesManifestOfReleaseWithoutClusterVersions() throws IOException {
+    ServiceBuild build =
+        ServiceBuild.newBuilder()
+            .setService("web")
+            .setBuild("earlier")
+            .addCapabilities(Ratings.NEW_FORMAT.getCapability())
+            .build();
+    Path manifest =
+        Files.writeString(directory.resolve("earlier.json"), AdminJson.toJson(build).toString());
+
+    for (String command : List.of("can-deploy ", "apply ")) {
+      assertThat(cluster.runCommand(command + manifest).expectExitCode(ExitCode.REFUSED).errors())
+          .contains("has no clusterVersions");
+    }
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.format.SqlTable;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.GetRowRequest;
 import java.io.IOException;
@@ -647,6 +648,7 @@ class SqlWritersTest {
   private Path writeManifest(SqlTable table) throws IOException {
     ServiceBuild build =
         ServiceBuild.newBuilder()
+            .setClusterVersions(ClusterVersions.SUPPORTED)
             .setService("shop")
             .setBuild(Integer.toString(table.getVersion()))
             .addCapabilities(table.getCapability())
