@@ -1,10 +1,22 @@
 package io.phasegate.cli;
 
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.node.ClusterNode;
+import io.phasegate.internal.node.NodeKind;
+import io.phasegate.internal.node.backup.RestoreSurvey;
 import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.UnreadyNode;
+import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.netty.NettyTransport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -15,6 +27,7 @@ import picocli.CommandLine.Parameters;
     footer = {"%nExamples:", "  phasegate status", "  phasegate status cart --watch"})
 final class StatusCommand extends OperatorCommand {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
 
   @Parameters(
       arity = "0..1",
@@ -37,9 +50,42 @@ final class StatusCommand extends OperatorCommand {
     if (watch) {
       return watchStatus(admin);
     }
-    FleetStatus status = admin.getStatus(format).join();
+    FleetStatus status;
+    try {
+      status = admin.getStatus(format).join();
+    } catch (CompletionException e) {
+      if (PhasegateException.from(e).isRetryable()) {
+        printRestoreConflict(node -> true);
+      }
+      throw e;
+    }
     printResult(status, StatusText.formatStatus(status, format));
+    List<String> unreadyIds =
+        status.getUnreadyNodesList().stream().map(UnreadyNode::getNodeId).toList();
+    if (!unreadyIds.isEmpty()) {
+      printRestoreConflict(
+          node -> node.kind() == NodeKind.COORDINATOR || unreadyIds.contains(node.getId()));
+    }
     return ExitCode.SUCCESS;
+  }
+
+  /** Asks the nodes themselves, because a node of another restore cannot reach the coordinator. */
+  private void printRestoreConflict(Predicate<ClusterNode> nodeFilter) {
+    ClusterConfig cluster = options.loadCluster();
+    try (NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
+        ChannelPool channels = new ChannelPool(transport)) {
+      transport.setIdentity(RestoreSurvey.OBSERVER_IDENTITY);
+      RestoreSurvey.queryNodes(
+              channels,
+              ClusterNode.listNodes(cluster).stream()
+                  .filter(node -> node.kind().isDurable() && nodeFilter.test(node))
+                  .map(ClusterNode::config)
+                  .toList(),
+              SURVEY_TIMEOUT)
+          .join()
+          .describeConflict()
+          .ifPresent(this::printProgress);
+    }
   }
 
   private int watchStatus(AdminClient admin) throws IOException, InterruptedException {

@@ -47,6 +47,23 @@ public final class FenceRules {
     }
   }
 
+  /**
+   * Throws STALE_EPOCH if the request's epoch is one that a restore has lost, even if it is above
+   * {@code fence}. Release 0.4.0 lacks this rule, so no replica may apply it to a logged command.
+   */
+  public static void checkLineage(FleetState fence, RequestHeader header) {
+    if (header.getLineageId() != 0
+        && header.getEpoch() >= fence.getEpoch()
+        && Generations.areDifferentLineages(
+            header.getLineageId(), Generations.getLineageId(fence))) {
+      throw createRefusal(
+          ErrorCode.STALE_EPOCH,
+          fence,
+          "epoch=%d of sessionId=%x precedes the restore of the cluster to minimumEpoch=%d"
+              .formatted(header.getEpoch(), header.getSessionId(), fence.getEpoch()));
+    }
+  }
+
   /** Throws unless {@code fence} permits the request to store a record of {@code version}. */
   public static void checkWrite(
       FleetState fence, RequestHeader header, String format, int version) {

@@ -1,12 +1,18 @@
 package io.phasegate.internal.spi;
 
 import io.phasegate.internal.protocol.Limits;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RequestHeader;
 import java.time.Duration;
 import java.time.Instant;
 
 /**
  * Each recovery from older state starts a generation. Its epochs, revisions and sequences are above
  * those of every earlier generation, including the ones that were lost.
+ *
+ * <p>A restore of the whole cluster leaves no record of the lost generations, so it can repeat
+ * their numbers. The first generation after a recovery of the coordinator therefore gets a random
+ * <em>lineage ID</em>, which later ones keep until the next such recovery.
  */
 public final class Generations {
   private static final long EPOCHS_PER_GENERATION = 1_000_000;
@@ -30,7 +36,39 @@ public final class Generations {
   /** Bounds the generations that one recovery uses. */
   private static final long AGE_PERIOD_MILLIS = Duration.ofDays(60).toMillis();
 
+  /**
+   * The key of the lineage ID in {@code FleetState.recovery_ids}, which release 0.4.0 keeps too.
+   */
+  public static final String LINEAGE_KEY = "LINEAGE";
+
   private Generations() {}
+
+  /** Returns 0 if no shard has been recovered since the start or recovery of the coordinator. */
+  public static long getLineageId(FleetState state) {
+    return state.getRecoveryIdsOrDefault(LINEAGE_KEY, 0);
+  }
+
+  /** Returns whether two lineage IDs are known and differ. */
+  public static boolean areDifferentLineages(long firstId, long secondId) {
+    return firstId != secondId && firstId != 0 && secondId != 0;
+  }
+
+  /**
+   * Returns a number of 31 bits that tells the generation of {@code state} from any other, also
+   * from one that a restore has lost. It has no order.
+   */
+  public static long getGenerationId(FleetState state) {
+    return getGenerationId(state.getEpoch(), getLineageId(state));
+  }
+
+  /** Returns the result of {@link #getGenerationId(FleetState)} for the state of {@code header}. */
+  public static long getGenerationId(RequestHeader header) {
+    return getGenerationId(header.getEpoch(), header.getLineageId());
+  }
+
+  private static long getGenerationId(long epoch, long lineageId) {
+    return (getGeneration(epoch) + lineageId) & Integer.MAX_VALUE;
+  }
 
   /**
    * Returns the epoch at which a recovered coordinator continues after {@code knownEpoch}. It rises

@@ -17,10 +17,10 @@ public final class GenerationScans {
       Supplier<FleetState> stateReader, Function<FleetState, R> scan) {
     FleetState state = stateReader.get();
     while (true) {
-      long generation = Generations.getGeneration(state.getEpoch());
+      long generation = Generations.getGenerationId(state);
       R result = scan.apply(state);
       state = stateReader.get();
-      if (Generations.getGeneration(state.getEpoch()) == generation) {
+      if (Generations.getGenerationId(state) == generation) {
         return result;
       }
     }

@@ -62,7 +62,7 @@ final class SettlementCollector {
   }
 
   long getGeneration() {
-    return Generations.getGeneration(runner.getState().getEpoch());
+    return Generations.getGenerationId(runner.getState());
   }
 
   long countRanges() {

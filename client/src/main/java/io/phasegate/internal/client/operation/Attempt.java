@@ -12,8 +12,9 @@ import io.phasegate.protocol.RequestHeader;
  * states would let a record of an old write version pass a newer fence.
  */
 public record Attempt(FleetState state, RequestHeader header) {
+  /** See {@link Generations#getGenerationId(FleetState)}. */
   public long getGeneration() {
-    return Generations.getGeneration(state.getEpoch());
+    return Generations.getGenerationId(state);
   }
 
   /** Returns the versions of {@code format}, or throws UNKNOWN_FORMAT. */

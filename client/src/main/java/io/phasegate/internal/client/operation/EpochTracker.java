@@ -1,6 +1,7 @@
 package io.phasegate.internal.client.operation;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RequestHeader;
@@ -130,6 +131,7 @@ public final class EpochTracker {
             .setSessionId(sessionId)
             .setServiceId(serviceId)
             .setClusterId(state.getCluster().getId())
+            .setLineageId(Generations.getLineageId(state))
             .build();
     return new Epoch(new Attempt(state, header), new ReferenceCount());
   }

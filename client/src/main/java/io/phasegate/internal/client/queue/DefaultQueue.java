@@ -72,8 +72,7 @@ final class DefaultQueue<T> extends Queue<T> {
                     new FollowUp<>(this, captureValue(value), toDelayMillis(delay));
                 OutboxRelay relay =
                     new OutboxRelay(client.getRunner(), client.getStores(), /* shard= */ 0);
-                long generation =
-                    Generations.getGeneration(client.getRunner().getState().getEpoch());
+                long generation = Generations.getGenerationId(client.getRunner().getState());
                 return transaction.addMessage(
                     message::encodeMessage,
                     position -> relay.relayFollowUp(generation, position, message));

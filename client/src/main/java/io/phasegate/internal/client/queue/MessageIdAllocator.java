@@ -31,7 +31,7 @@ final class MessageIdAllocator {
   private long startSequence;
   private long nextSequence;
   private long openedNanos;
-  private long openedGeneration;
+  private RequestHeader openedHeader = RequestHeader.getDefaultInstance();
 
   MessageIdAllocator(Environment environment, QueueStore store) {
     this.environment = environment;
@@ -51,10 +51,10 @@ final class MessageIdAllocator {
   private synchronized CompletableFuture<IdRange> reserveIds(
       RequestHeader header, int messageCount) {
     long nowNanos = environment.getMonotonicNanos();
-    long generation = Generations.getGeneration(header.getEpoch());
     if (producer == null
         // A shard that was recovered from older state may not know the producer.
-        || generation > openedGeneration
+        || (header.getEpoch() > openedHeader.getEpoch()
+            && Generations.getGenerationId(header) != Generations.getGenerationId(openedHeader))
         || producer.isCompletedExceptionally()
         || nextSequence - startSequence >= MESSAGES_PER_PRODUCER
         || nowNanos - openedNanos > MAX_PRODUCER_AGE.toNanos()) {
@@ -66,7 +66,7 @@ final class MessageIdAllocator {
       startSequence = (environment.nextRandomLong() >>> 1) & -QueueRules.MAX_MESSAGES_PER_PRODUCER;
       nextSequence = startSequence;
       openedNanos = nowNanos;
-      openedGeneration = generation;
+      openedHeader = header;
     }
     int allocatedShard = shard;
     long firstSequence = nextSequence;

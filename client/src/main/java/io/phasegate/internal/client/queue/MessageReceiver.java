@@ -79,7 +79,7 @@ final class MessageReceiver<T> {
                   error == null ? response.getMessagesList() : List.of();
               permits.release(permitCount - messages.size());
               startDeliveries(
-                  partition, messages, Generations.getGeneration(request.getHeader().getEpoch()));
+                  partition, messages, Generations.getGenerationId(request.getHeader()));
             });
   }
 

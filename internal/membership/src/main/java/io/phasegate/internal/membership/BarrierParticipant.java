@@ -9,6 +9,7 @@ import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.LinkCheck;
 import io.phasegate.internal.protocol.LinkEvidence;
 import io.phasegate.internal.protocol.RegisterRequest;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.FleetState;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -54,6 +55,12 @@ final class BarrierParticipant {
 
   long getClusterId() {
     return state.getCluster().getId();
+  }
+
+  /** Returns the lineage ID of the reported epoch. */
+  long getLineageId() {
+    return Generations.getLineageId(
+        state.getEpoch() < getDirectedEpoch() ? state : directed.getState());
   }
 
   long getKnownEpoch() {
@@ -153,6 +160,7 @@ final class BarrierParticipant {
         .clone()
         .setKnownEpoch(getReportedEpoch())
         .setClusterId(getClusterId())
+        .setLineageId(getLineageId())
         .setAdoptedEpoch(Math.min(progress.getAdoptedEpoch(), getDirectedEpoch()))
         .setStateDigest(directed.getDigest())
         .build();

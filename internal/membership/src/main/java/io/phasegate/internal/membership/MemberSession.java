@@ -294,6 +294,7 @@ public final class MemberSession {
             .setAdmittedByShard(admittedByShard)
             .setKnownEpoch(barrier.getReportedEpoch())
             .setClusterId(barrier.getClusterId())
+            .setLineageId(barrier.getLineageId())
             .build());
   }
 

@@ -4,7 +4,9 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
 import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 
@@ -13,7 +15,13 @@ public final class PeerRefusals {
   /** In the message, because the code must stay UNAVAILABLE for callers to try other replicas. */
   private static final String PREFIX = "the processes have different releases or certificates: ";
 
+  private static final String RESTORE_PREFIX = "the restore is incomplete: ";
+
   private PeerRefusals() {}
+
+  static PhasegateException createRestoreRefusal(String reason) {
+    return new PhasegateException(ErrorCode.UNAVAILABLE, RESTORE_PREFIX + reason);
+  }
 
   /** Returns the reason with which the calls fail on a connection that {@code error} has closed. */
   public static String describeCloseReason(Throwable error) {
@@ -30,7 +38,9 @@ public final class PeerRefusals {
   /** Returns whether a running process has caused the {@code failure} of a call. */
   public static boolean isRefusal(PhasegateException failure) {
     return switch (failure.getCode()) {
-      case UNAVAILABLE -> String.valueOf(failure.getMessage()).contains(PREFIX);
+      case UNAVAILABLE ->
+          Stream.of(PREFIX, RESTORE_PREFIX)
+              .anyMatch(String.valueOf(failure.getMessage())::contains);
       case TIMEOUT -> false;
       default -> true;
     };

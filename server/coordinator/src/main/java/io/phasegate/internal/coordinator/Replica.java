@@ -1,8 +1,6 @@
 package io.phasegate.internal.coordinator;
 
 import io.phasegate.core.PhasegateException;
-import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.Stores;
@@ -29,8 +27,8 @@ import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -251,20 +249,15 @@ final class Replica implements CommandLog {
             .setWitnessedEpoch(replicatedState.getState().getWitnessedEpoch())
             .setSkipsLostEpochs(true);
     FleetState ownState = replicatedState.getState().getSteps().getCommittedState();
-    StoreConfig cache = context.cluster().stores().get(StoreKind.CACHE);
-    List<NodeConfig> cacheNodes = cache == null ? List.of() : cache.nodes();
     checkFullRestore()
         .thenCompose(
             isFullRestore ->
                 FenceSurvey.readHighestFence(stores, context.cluster(), ownState, isFullRestore))
         .thenAccept(
-            result -> {
-              recovery.setFence(result.fence());
-              if (result.usesFileAddresses()) {
-                cacheNodes.forEach(
-                    node -> recovery.putCacheAddresses(node.id(), node.address().toString()));
-              }
-            })
+            result ->
+                recovery
+                    .setFence(result.fence())
+                    .putAllCacheAddresses(new TreeMap<>(result.cacheAddresses())))
         .thenCompose(
             unused ->
                 recovery.getWitnessedEpoch() > recovery.getFence().getEpoch()

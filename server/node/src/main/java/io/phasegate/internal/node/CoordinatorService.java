@@ -9,6 +9,7 @@ import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.runtime.Disk;
+import io.phasegate.internal.store.replicated.StoredPlacement;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.store.driver.StoreConnector;
 import java.util.function.Consumer;
@@ -26,6 +27,11 @@ public final class CoordinatorService {
   /** Starts a replica that calls {@code termListener} each time it becomes the leader. */
   public static NodeService start(
       NodeContext context, Disk disk, RaftOptions raftOptions, Consumer<LeaderTerm> termListener) {
+    // The addresses that a restore has changed. The leader logs them like those of a node's map.
+    context
+        .transport()
+        .getPlacement()
+        .merge(StoredPlacement.readMap(disk, context.getDataDirectory()));
     Stores stores =
         StoreConnector.openStores(context.cluster(), context.environment(), context.transport());
     stores.getAll().values().forEach(store -> store.adoptState(FleetState.getDefaultInstance()));

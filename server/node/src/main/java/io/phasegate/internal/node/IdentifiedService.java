@@ -12,6 +12,7 @@ import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.store.driver.StoreConnector;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,23 +21,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's service with the node's cluster identity. The identity comes from the data directory,
- * and is confirmed or first learned from the coordinator's leader, never from another peer.
+ * and is confirmed or first learned from the coordinator's leader, never from another peer. A
+ * restored node starts its service once it has the identity of the restore.
  */
 final class IdentifiedService implements NodeService {
   private static final Logger LOGGER = LoggerFactory.getLogger(IdentifiedService.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   private final NodeContext context;
-  private final NodeService service;
+  private final NodeKind kind;
+  private final @Nullable RestoreResolver restore;
   private final @Nullable IdentityFile file;
   private final ClusterIdentity initialIdentity;
   private final WorkerPool worker;
+  private volatile @Nullable NodeService service;
   private volatile @Nullable String failureReason;
+  private @Nullable ClusterIdentity confirmedIdentity;
   private @Nullable CompletableFuture<ClusterDescription> discovery;
   private boolean closed;
 
   private IdentifiedService(NodeContext context, ClusterNode node) {
     this.context = context;
+    this.kind = node.kind();
     worker = context.environment().createWorkerPool("identity", 1);
     if (node.kind() == NodeKind.COORDINATOR) {
       StoreConnector.checkStores(context.cluster());
@@ -45,7 +51,12 @@ final class IdentifiedService implements NodeService {
     initialIdentity =
         ClusterIdentities.createIdentity(
             context.cluster(), file == null ? 0 : file.claimDirectory());
-    context.transport().setIdentity(new LocalIdentity(initialIdentity, false));
+    restore =
+        file == null
+            ? null
+            : new RestoreResolver(
+                context, kind == NodeKind.COORDINATOR, worker, this::handleResolution);
+    publishIdentity();
     if (node.kind().isDurable()) {
       if (CopyDetector.predatesDetection(context.getDataDirectory())) {
         StoreConnector.checkUpgrade(context.cluster());
@@ -57,19 +68,59 @@ final class IdentifiedService implements NodeService {
     if (node.kind() == NodeKind.COORDINATOR) {
       CacheServersFile.replaceServers(context, initialIdentity.getId());
     }
-    service = node.kind().startService(context);
   }
 
   /** Starts the service, or throws CLUSTER_MISMATCH before it has opened any data. */
   static NodeService start(NodeContext context, ClusterNode node) {
     IdentifiedService identified = new IdentifiedService(context, node);
-    identified.queryLeader();
+    RestoreResolver restore = identified.restore;
+    if (restore == null || !restore.isPending()) {
+      identified.startService();
+    }
+    if (restore != null) {
+      restore.resolveIdentity();
+    }
     return identified;
+  }
+
+  private synchronized void startService() {
+    service = kind.startService(context);
+    publishIdentity();
+    queryLeader();
+  }
+
+  private synchronized void handleResolution() {
+    publishIdentity();
+    try {
+      if (service == null && !closed) {
+        startService();
+      }
+    } catch (RuntimeException e) {
+      context.termination().complete(PhasegateException.from(e));
+    }
+  }
+
+  private synchronized void publishIdentity() {
+    ClusterIdentity.Builder identity =
+        Objects.requireNonNullElse(confirmedIdentity, initialIdentity).toBuilder();
+    if (restore != null) {
+      identity.setRestore(restore.getIdentity());
+    }
+    String waitReason =
+        service == null
+            ? "nodeId=%s waits for the coordinators of its restore".formatted(context.node().id())
+            : null;
+    context
+        .transport()
+        .setIdentity(new LocalIdentity(identity.build(), confirmedIdentity != null, waitReason));
   }
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return Optional.ofNullable(failureReason).or(service::findUnreadyReason);
+    NodeService started = service;
+    return started == null
+        ? Optional.of(Objects.requireNonNull(restore).getWaitReason())
+        : Optional.ofNullable(failureReason).or(started::findUnreadyReason);
   }
 
   @Override
@@ -80,8 +131,14 @@ final class IdentifiedService implements NodeService {
         discovery.cancel(false);
       }
     }
+    if (restore != null) {
+      restore.close();
+    }
     worker.close();
-    service.close();
+    NodeService started = service;
+    if (started != null) {
+      started.close();
+    }
   }
 
   private synchronized void queryLeader() {
@@ -116,7 +173,11 @@ final class IdentifiedService implements NodeService {
         file.confirmIdentity(identity.getId());
       }
     }
-    context.transport().setIdentity(new LocalIdentity(identity, true));
+    if (restore != null && !closed) {
+      restore.recordLeaderAnswer();
+    }
+    confirmedIdentity = identity;
+    publishIdentity();
     failureReason = null;
   }
 

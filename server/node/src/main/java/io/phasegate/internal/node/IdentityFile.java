@@ -7,10 +7,13 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.config.ClusterLayouts;
+import io.phasegate.internal.config.RestoreIdentities;
 import io.phasegate.internal.consensus.SystemDisk;
+import io.phasegate.internal.node.backup.RestoreFile;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.store.replicated.StoredPlacement;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RestoreIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -58,6 +61,10 @@ final class IdentityFile {
       checkStoredShards();
       // Release 0.1.0 created this directory at a node's first start.
       if (!disk.exists(directory.resolve("raft/transfers"))) {
+        RestoreFile restoreFile = new RestoreFile(disk, directory);
+        if (restoreFile.readIdentity().getState() == RestoreIdentity.State.UNRESTORED) {
+          restoreFile.writeIdentity(RestoreIdentities.UNKNOWN);
+        }
         writeContents(file, createContents(0));
       }
       return 0;

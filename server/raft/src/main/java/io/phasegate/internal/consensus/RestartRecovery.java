@@ -5,6 +5,7 @@ import io.phasegate.internal.consensus.log.GroupLog;
 import io.phasegate.internal.consensus.protocol.GroupPlacement;
 import io.phasegate.internal.consensus.protocol.GroupRequest;
 import io.phasegate.internal.consensus.protocol.GroupState;
+import io.phasegate.internal.consensus.protocol.LogPosition;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.internal.consensus.protocol.ReplicaReport;
 import io.phasegate.internal.rpc.RpcMethod;
@@ -193,6 +194,33 @@ final class RestartRecovery {
   }
 
   /**
+   * Names the replicas whose logs would win the election, and so undo the restore of a majority.
+   * One that has just begun the term of this restore no longer reports its copy.
+   */
+  private static Optional<String> findUnrestoredPeers(List<ReplicaReport> reports) {
+    List<ReplicaReport> restored = reports.stream().filter(ReplicaReport::getRestored).toList();
+    if (restored.size() <= reports.size() / 2) {
+      return Optional.empty();
+    }
+    LogPosition restoredEnd = VoteFloor.fromReports(restored).position();
+    List<String> nodeIds =
+        reports.stream()
+            .filter(
+                report -> VoteFloor.POSITION_ORDER.compare(report.getPosition(), restoredEnd) > 0)
+            .filter(
+                report ->
+                    RecoveryTerms.getRecoveryId(report.getPosition().getTerm())
+                        == RecoveryTerms.getRecoveryId(report.getTerm()))
+            .map(ReplicaReport::getNodeId)
+            .toList();
+    return nodeIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "a majority runs on copies, but nodes=%s have later writes; restore or empty their data directories, or keep those writes by trusting each disk"
+                .formatted(nodeIds));
+  }
+
+  /**
    * Counts each replica that is still in term 0 as a lost disk, once any has a log. It can have
    * been bootstrapped again. Founding replicas in term 0 are a minority then, since a majority has
    * voted.
@@ -259,7 +287,12 @@ final class RestartRecovery {
     trusted &= hasSurveyedLog || startsEmpty;
     markMissingLogs(reports);
     Optional<String> reason =
-        group.host().options().restartRule().findWaitReason(reports, silentNodeIds);
+        group
+            .host()
+            .options()
+            .restartRule()
+            .findWaitReason(reports, silentNodeIds)
+            .or(() -> hasFloor() ? Optional.empty() : findUnrestoredPeers(reports));
     if (trusted || (reason.isEmpty() && surveyed)) {
       if (trusted && !complete) {
         beginRecoveryTerm(reports, /* dataLost= */ false);

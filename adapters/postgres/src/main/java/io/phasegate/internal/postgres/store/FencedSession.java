@@ -95,6 +95,7 @@ public record FencedSession(Pipeline pipeline, Catalog catalog, RequestHeader he
     if (Generations.getGeneration(header.getEpoch()) > Generations.getGeneration(fenceEpoch)) {
       throw SqlErrors.createGenerationError(fenceEpoch, header.getEpoch());
     }
+    FenceRules.checkLineage(catalog.getFence(), header);
   }
 
   public void checkWrite(String format, Envelope envelope) {

@@ -1,5 +1,6 @@
 package io.phasegate.internal.coordinator.recovery;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
@@ -7,12 +8,16 @@ import io.phasegate.core.store.CacheStore;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -23,11 +28,16 @@ import java.util.stream.IntStream;
 final class CacheAddressSurvey {
   private final CacheStore cache;
   private final List<NodeConfig> nodes;
+  private final List<String> spareAddresses;
   private final List<String> coordinatorAddresses;
 
   CacheAddressSurvey(CacheStore cache, ClusterConfig cluster) {
     this.cache = cache;
     this.nodes = cluster.getStore(StoreKind.CACHE).nodes();
+    this.spareAddresses =
+        cluster.getStore(StoreKind.CACHE).addedNodes().stream()
+            .map(node -> node.address().toString())
+            .toList();
     this.coordinatorAddresses =
         cluster.coordinator().nodes().stream().map(node -> node.address().toString()).toList();
   }
@@ -40,6 +50,48 @@ final class CacheAddressSurvey {
     return Futures.collectResults(
             nodes.stream().map(node -> readFence(node.address(), knownState)).toList())
         .thenCompose(fences -> probeReplacements(knownState, fences));
+  }
+
+  /**
+   * Returns the shards whose node is silent, and was replaced by a spare of the cluster file that
+   * has restarted. Such a spare serves nothing until the coordinator has told it its shard.
+   */
+  CompletableFuture<Set<Integer>> listRestartedSpareShards(CacheReplicaMap replicaMap) {
+    return Futures.collectResults(
+            nodes.stream().map(node -> hasRestartedSpare(node, replicaMap)).toList())
+        .thenApply(
+            results ->
+                IntStream.range(0, nodes.size())
+                    .filter(results::get)
+                    .boxed()
+                    .collect(Collectors.toSet()));
+  }
+
+  /** Returns the address in the cluster file of each node, except those of {@code keptShards}. */
+  Map<String, String> getFileAddresses(Set<Integer> keptShards) {
+    return IntStream.range(0, nodes.size())
+        .filter(shard -> !keptShards.contains(shard))
+        .mapToObj(nodes::get)
+        .collect(Collectors.toMap(NodeConfig::id, node -> node.address().toString()));
+  }
+
+  private CompletableFuture<Boolean> hasRestartedSpare(
+      NodeConfig node, CacheReplicaMap replicaMap) {
+    String address = replicaMap.getReplacedAddressesOrDefault(node.id(), "");
+    if (!spareAddresses.contains(address)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    // A spare without a shard has no handler for the probe.
+    return cache
+        .probeNode(Address.parse(address))
+        .handle(
+            (state, error) ->
+                error == null
+                    ? state.getFence().getEpoch() == 0
+                    : PhasegateException.from(error).getCode() == ErrorCode.INVALID_ARGUMENT)
+        .thenCombine(
+            cache.probeNode(node.address()).handle((state, error) -> error != null),
+            Boolean::logicalAnd);
   }
 
   private CompletableFuture<Optional<CacheReplicaMap>> probeReplacements(

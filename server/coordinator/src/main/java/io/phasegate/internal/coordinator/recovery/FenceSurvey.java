@@ -2,12 +2,14 @@ package io.phasegate.internal.coordinator.recovery;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.runtime.Futures;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -133,10 +136,12 @@ public final class FenceSurvey {
   }
 
   /**
-   * The highest fence, and whether the cache nodes have restarted at the addresses of the cluster
-   * file.
+   * The fence from which the coordinator continues.
+   *
+   * @param cacheAddresses by node ID: the address in the cluster file of each cache node that a
+   *     full restore has started there
    */
-  public record Result(FleetState fence, boolean usesFileAddresses) {}
+  public record Result(FleetState fence, Map<String, String> cacheAddresses) {}
 
   /**
    * Returns the highest of {@code ownState} and the shards' fences. Fails unless a quorum of each
@@ -149,35 +154,75 @@ public final class FenceSurvey {
     CompletableFuture<FleetState> highest = CompletableFuture.completedFuture(ownState);
     for (StoreKind kind : stores.getAll().keySet()) {
       if (kind != StoreKind.CACHE) {
-        highest = highest.thenCompose(known -> readFences(kind, stores.getStore(kind), known));
+        highest =
+            highest.thenCompose(known -> readFences(kind, stores.getStore(kind), known, Set.of()));
       }
     }
     // The cache is last, because an earlier store's fence has the addresses of its replicas.
     return stores.getAll().containsKey(StoreKind.CACHE)
         ? highest.thenCompose(
             known -> readCacheFences(stores.getCache(), cluster, known, isFullRestore))
-        : highest.thenApply(known -> new Result(known, /* usesFileAddresses= */ false));
+        : highest.thenApply(known -> new Result(known, Map.of()));
   }
 
   private static CompletableFuture<Result> readCacheFences(
       CacheStore cache, ClusterConfig cluster, FleetState knownState, boolean isFullRestore) {
-    return new CacheAddressSurvey(cache, cluster)
+    boolean isExternal = !cluster.getStore(StoreKind.CACHE).type().equals(StoreConfig.BUILT_IN);
+    CacheAddressSurvey survey = new CacheAddressSurvey(cache, cluster);
+    return survey
         .findRunningMap(knownState)
         .thenCompose(
             runningMap -> {
               boolean usesFileAddresses = isFullRestore && runningMap.isEmpty();
+              CacheReplicaMap replicaMap = runningMap.orElse(knownState.getCacheReplicaMap());
               if (!usesFileAddresses) {
-                cache.adoptReplicaMap(runningMap.orElse(knownState.getCacheReplicaMap()));
+                cache.adoptReplicaMap(replicaMap);
               }
-              return readFences(StoreKind.CACHE, cache, knownState)
-                  .thenApply(fence -> new Result(fence, usesFileAddresses));
+              return survey
+                  .listRestartedSpareShards(replicaMap)
+                  .thenCompose(
+                      spareShards ->
+                          readFences(StoreKind.CACHE, cache, knownState, spareShards)
+                              .thenApply(
+                                  fence ->
+                                      new Result(
+                                          isFullRestore
+                                              ? skipEpochs(knownState, fence, isExternal)
+                                              : fence,
+                                          usesFileAddresses
+                                              ? survey.getFileAddresses(spareShards)
+                                              : Map.of())));
             });
   }
 
+  /**
+   * Returns {@code restored} at the epoch of a cache that has outlived the restore. The cache's
+   * versions are not those of the restored records, and an external server drops its entries in a
+   * new generation of the map.
+   */
+  static FleetState skipEpochs(FleetState restored, FleetState cacheFence, boolean isExternal) {
+    if (cacheFence.getEpoch() <= restored.getEpoch()) {
+      return restored;
+    }
+    CacheReplicaMap replicaMap = cacheFence.getCacheReplicaMap();
+    return restored.toBuilder()
+        .setEpoch(cacheFence.getEpoch())
+        .setCacheReplicaMap(
+            replicaMap.toBuilder().setGeneration(replicaMap.getGeneration() + (isExternal ? 1 : 0)))
+        .build();
+  }
+
+  /** {@code emptyShards} run without a fence, and count as answers. */
   private static CompletableFuture<FleetState> readFences(
-      StoreKind kind, FencedStore store, FleetState knownState) {
+      StoreKind kind, FencedStore store, FleetState knownState, Set<Integer> emptyShards) {
     List<CompletableFuture<RecoveryState>> calls =
-        IntStream.range(0, store.getShardCount()).mapToObj(store::getRecoveryState).toList();
+        IntStream.range(0, store.getShardCount())
+            .mapToObj(
+                shard ->
+                    emptyShards.contains(shard)
+                        ? CompletableFuture.completedFuture(RecoveryState.getDefaultInstance())
+                        : store.getRecoveryState(shard))
+            .toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .handle((unused, error) -> selectHighestFence(kind, store, knownState, calls));
   }

@@ -7,6 +7,7 @@ import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.config.ClusterLayouts;
 import io.phasegate.internal.config.Placement;
 import io.phasegate.internal.config.PlacementEntries;
+import io.phasegate.internal.config.RestoreIdentities;
 import io.phasegate.internal.consensus.LocalReplicas;
 import io.phasegate.internal.consensus.LogRestorer;
 import io.phasegate.internal.consensus.SnapshotFiles;
@@ -18,6 +19,8 @@ import io.phasegate.internal.coordinator.CoordinatorNode;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.internal.node.NodeKind;
 import io.phasegate.internal.protocol.ClusterVersions;
+import io.phasegate.internal.protocol.NodePlacement;
+import io.phasegate.internal.protocol.PlacementMap;
 import io.phasegate.internal.protocol.ShardPlacement;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.runtime.DiskFile;
@@ -25,12 +28,16 @@ import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.internal.store.replicated.StoredPlacement;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RestoreIdentity;
 import io.phasegate.protocol.StoreKind;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -49,7 +56,8 @@ public final class NodeRestorer {
     this.cluster = cluster;
     this.source = source;
     this.manifest = source.readManifest();
-    this.placement = PlacementEntries.EMPTY.merge(manifest.getPlacement());
+    this.placement =
+        applyFileAddresses(cluster, PlacementEntries.EMPTY.merge(manifest.getPlacement()));
     ClusterVersions.checkSupported(
         FleetState.newBuilder().setClusterVersion(manifest.getClusterVersion()).build(),
         ClusterVersions.SUPPORTED);
@@ -61,6 +69,35 @@ public final class NodeRestorer {
         source.readFile(group, backup, fileIndex, chunk -> {});
       }
     }
+  }
+
+  /**
+   * Adds a newer entry for each node that the file returns to a former address. Every process would
+   * otherwise take that address for an outdated one.
+   */
+  private static PlacementEntries applyFileAddresses(
+      ClusterConfig cluster, PlacementEntries stored) {
+    PlacementMap.Builder newer = PlacementMap.newBuilder();
+    for (NodePlacement entry : stored.getNodes()) {
+      Optional.ofNullable(cluster.stores().get(entry.getStore()))
+          .flatMap(store -> store.findNode(entry.getId()))
+          .map(node -> node.address().toString())
+          .filter(entry.getFormerAddressesList()::contains)
+          .filter(address -> !address.equals(entry.getAddress()))
+          .ifPresent(
+              address ->
+                  newer.addNodes(
+                      entry.toBuilder()
+                          .setVersion(stored.getHighestVersion() + 1)
+                          .setAddress(address)
+                          .clearFormerAddresses()
+                          .addAllFormerAddresses(
+                              entry.getFormerAddressesList().stream()
+                                  .filter(former -> !former.equals(address))
+                                  .toList())
+                          .addFormerAddresses(entry.getAddress())));
+    }
+    return stored.merge(newer.build());
   }
 
   /** Throws FAILED_PRECONDITION if {@code node} has any file on {@code disk}. */
@@ -81,27 +118,60 @@ public final class NodeRestorer {
   /** Restores a coordinator, table or queue node that has passed {@link #checkEmpty}. */
   public void restoreNode(ClusterNode node, Disk disk) {
     Path directory = cluster.dataDirectory().resolve(node.getId());
+    StoreKind kind = node.kind() == NodeKind.TABLE ? StoreKind.TABLE : StoreKind.QUEUE;
+    boolean isCoordinator = node.kind() == NodeKind.COORDINATOR;
+    Map<Integer, Long> assignmentIds = isCoordinator ? Map.of() : listAssignmentIds(kind, node);
+    // The restore does not wait for a node without a replica, which may therefore start late.
+    new RestoreFile(disk, directory)
+        .writeIdentity(
+            isCoordinator || !assignmentIds.isEmpty()
+                ? createPendingIdentity()
+                : RestoreIdentities.UNKNOWN);
     LogRestorer log = new LogRestorer(disk, directory);
-    if (node.kind() == NodeKind.COORDINATOR) {
+    if (isCoordinator) {
+      StoredPlacement.restoreMap(
+          disk,
+          directory,
+          PlacementEntries.EMPTY.merge(manifest.getPlacement()).selectNewer(placement.toMap()));
       restoreReplica(
           ReplicaGroup.COORDINATOR, 0, disk, CoordinatorNode.getStateDirectory(directory), log);
       return;
     }
-    StoreKind kind = node.kind() == NodeKind.TABLE ? StoreKind.TABLE : StoreKind.QUEUE;
     StoredPlacement.restoreMap(disk, directory, placement.selectStore(kind).toMap());
+    assignmentIds.forEach(
+        (shard, assignmentId) ->
+            restoreReplica(
+                new ReplicaGroup(kind, shard),
+                assignmentId,
+                disk,
+                LocalReplicas.getDirectory(
+                    StoredPlacement.getShardsDirectory(directory), shard, assignmentId),
+                log));
+  }
+
+  /** By shard. The target of an unfinished move holds no slot, and copies the shard again. */
+  private Map<Integer, Long> listAssignmentIds(StoreKind kind, ClusterNode node) {
+    Map<Integer, Long> assignmentIds = new TreeMap<>();
     for (int shard = 0; shard < cluster.getStore(kind).shardCount(); shard++) {
-      // The target of an unfinished move holds no slot, and copies the shard again.
       for (ShardPlacement.Slot slot :
           placement.getShard(kind, cluster.getStore(kind), shard).getSlotsList()) {
         if (slot.getNodeId().equals(node.getId())) {
-          Path stateDirectory =
-              LocalReplicas.getDirectory(
-                  StoredPlacement.getShardsDirectory(directory), shard, slot.getAssignmentId());
-          restoreReplica(
-              new ReplicaGroup(kind, shard), slot.getAssignmentId(), disk, stateDirectory, log);
+          assignmentIds.put(shard, slot.getAssignmentId());
         }
       }
     }
+    return assignmentIds;
+  }
+
+  /** Each export has a random ID, so the manifests of two backups differ. */
+  private RestoreIdentity createPendingIdentity() {
+    ByteString contents = manifest.toByteString().concat(placement.toMap().toByteString());
+    return RestoreIdentity.newBuilder()
+        .setState(RestoreIdentity.State.PENDING)
+        .setBackupId(UUID.nameUUIDFromBytes(contents.toByteArray()).getMostSignificantBits())
+        .setBackupTimeMillis(manifest.getTimeMillis())
+        .addTokens(new SecureRandom().nextLong())
+        .build();
   }
 
   private void restoreReplica(

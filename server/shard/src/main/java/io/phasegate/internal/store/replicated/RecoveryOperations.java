@@ -10,9 +10,11 @@ import io.phasegate.protocol.FinishRestoreRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RecoveryStateRequest;
+import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.SuspendShardRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Suspends a shard from its log's first entry after a trusted disk, or at the coordinator's
@@ -45,6 +47,13 @@ final class RecoveryOperations {
           replica.stateMachine().isSuspended()
               ? replica.stateMachine().describeSuspension()
               : UNCONFIRMED_REASON);
+    }
+  }
+
+  /** Runs before a request is logged. A follower's fence can be of any age. */
+  static void checkLineage(ShardReplica replica, @Nullable RequestHeader header) {
+    if (header != null && header.getLineageId() != 0 && replica.group().isLeader()) {
+      FenceRules.checkLineage(replica.stateMachine().getFence(), header);
     }
   }
 

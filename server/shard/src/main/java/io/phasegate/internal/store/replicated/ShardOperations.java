@@ -337,8 +337,10 @@ public final class ShardOperations {
 
   private ShardReplica admitRead(int shard, Message request) {
     ShardReplica replica = replicas.apply(shard);
-    observer.recordRequest(findHeader(request));
+    RequestHeader header = findHeader(request);
+    observer.recordRequest(header);
     RecoveryOperations.checkConfirmed(replica, request);
+    RecoveryOperations.checkLineage(replica, header);
     return replica;
   }
 
@@ -371,6 +373,7 @@ public final class ShardOperations {
     RequestHeader header = findHeader(content);
     observer.recordRequest(header);
     RecoveryOperations.checkConfirmed(replica, request);
+    RecoveryOperations.checkLineage(replica, header);
     if (header != null && replica.isStale(header)) {
       observer.recordStaleWrite(header);
       // The result is an earlier attempt's response or a refusal. Neither needs a log entry, so a

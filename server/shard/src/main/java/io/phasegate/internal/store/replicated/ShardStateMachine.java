@@ -201,7 +201,8 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
     return state;
   }
 
-  private FleetState getFence() {
+  /** Thread-safe. */
+  FleetState getFence() {
     return loadedState == null
         ? FleetState.getDefaultInstance()
         : getState().getControl().getFence();

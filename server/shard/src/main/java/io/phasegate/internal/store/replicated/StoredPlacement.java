@@ -41,13 +41,18 @@ public final class StoredPlacement {
     this.shardCount = context.cluster().getStore(kind).shardCount();
     this.file = getFile(disk, context.getDataDirectory());
     this.knownPlacement = context.transport().getPlacement();
-    PlacementMap map =
-        file.readContents()
-            .map(contents -> Messages.parseMessage(PlacementMap.parser(), contents))
-            .orElse(PlacementMap.getDefaultInstance());
+    PlacementMap map = readMap(disk, context.getDataDirectory());
     placement = Placement.of(context.cluster()).merge(map);
     groupPlacements = convertShards(placement);
     knownPlacement.merge(map);
+  }
+
+  /** Returns the map in {@code dataDirectory}, which is empty without the file. */
+  public static PlacementMap readMap(Disk disk, Path dataDirectory) {
+    return getFile(disk, dataDirectory)
+        .readContents()
+        .map(contents -> Messages.parseMessage(PlacementMap.parser(), contents))
+        .orElse(PlacementMap.getDefaultInstance());
   }
 
   /** Stores {@code map} for the first start of the node of {@code dataDirectory}. */

@@ -209,7 +209,8 @@ class BackupTest extends MoveFixture {
   @Test
   void refusesBeforeFinalization() {
     Simulation previous = new Simulation(1);
-    previous.setClusterVersions(SimulatedBuilds.PREVIOUS);
+    previous.setClusterVersions(
+        SimulatedBuilds.PREVIOUS.toBuilder().setMinVersion(1).setMaxVersion(1).build());
     SimulatedBackup backup =
         new SimulatedBackup(previous, new SimulatedCluster(previous, StoreKind.TABLE));
 

@@ -7,7 +7,9 @@ import io.phasegate.core.config.Address;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.Phase;
+import io.phasegate.simulator.SimulatedDisk;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,27 @@ class CacheRepairTest extends MoveFixture {
 
     loseMachine("cache-2");
     checkEntry();
+  }
+
+  @Test
+  void restoredClusterKeepsTheSparesOfLostMajority() {
+    List<String> lostIds = List.of("cache-1", "cache-2");
+    for (String nodeId : lostIds) {
+      loseMachine(nodeId);
+      evictNode(nodeId);
+      waitForReplacements(lostIds.indexOf(nodeId) + 1);
+    }
+    Map<String, String> addresses = getReplacedAddresses();
+    Map<String, SimulatedDisk> images = createAllImages("");
+    images.keySet().removeAll(lostIds);
+    markRestored(images);
+
+    images.keySet().forEach(nodeId -> cluster.getNode(nodeId).getProcess().kill());
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    waitUntil(() -> images.keySet().stream().allMatch(id -> cluster.getNode(id).isReady()));
+
+    assertThat(getReplacedAddresses()).isEqualTo(addresses);
+    simulation.awaitResult(cache.setAsync("key", PAYMENT)).getOrThrow();
   }
 
   @Test
