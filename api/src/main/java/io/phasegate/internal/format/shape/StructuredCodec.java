@@ -101,6 +101,13 @@ public abstract class StructuredCodec<T> implements Codec<T> {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "listPath=" + listPath + " is not one of " + lists.keySet());
     }
+    String declaredKey = listKeys.getOrDefault(listPath, keyField);
+    if (!declaredKey.equals(keyField)) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "listPath=%s cannot have keyField=%s, because its element type already has keyField=%s; all lists of a type share one key, so give this list its own element type"
+              .formatted(listPath, keyField, declaredKey));
+    }
     if (list.element() instanceof StructShape element && element.findField(keyField) != null) {
       return element;
     }
