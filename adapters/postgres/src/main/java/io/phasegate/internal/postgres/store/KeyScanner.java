@@ -39,6 +39,7 @@ final class KeyScanner {
     Sql selection = table.createScanCondition(request);
     long rowLimit = reader.getRowLimit(table, request.getMaxBytes());
     KeyOrder order = KeyOrder.load(pipeline, table);
+    pipeline.addSetting("row_security", "off");
     List<Candidate> candidates =
         pipeline.commitQuery(
             createCandidateQuery(table, order, start, selection, rowLimit),

@@ -47,6 +47,8 @@ public final class PageReader {
     long rowLimit = getRowLimit(table, requestedBytes);
     Sql size =
         Sql.of("(octet_length(key) + $1 + $2)", RecordTable.ENVELOPE_BYTES, RECORD_OVERHEAD_BYTES);
+    // A policy then fails the query, instead of hiding rows from it.
+    pipeline.addSetting("row_security", "off");
     List<SizedRecord> rows =
         pipeline.commitQuery(
             Sql.of(

@@ -66,7 +66,7 @@ record RowWrites(FencedSession session) {
                   Integer.parseInt(condition.substring(WRITTEN_CONDITION_PREFIX.length())));
           throw new PhasegateException(
               ErrorCode.INVALID_ARGUMENT,
-              "key=%s of format=%s was not written: a trigger skips the row, or a trigger or the key column's type changes the key"
+              "key=%s of format=%s was not written: a trigger skips the row, row security hides it or its absence, or a trigger or the key column's type changes the key"
                   .formatted(write.getKey(), write.getFormat()));
         }
       }
@@ -215,7 +215,16 @@ record RowWrites(FencedSession session) {
       addPut(table, write, writtenCondition, rowExists);
     } else if (write.hasDelete()) {
       Sql row = Sql.of("$1 t WHERE $2", table.name(), table.matchKey(write.getKey()));
-      pipeline.addStatement(Sql.of("DELETE FROM $1 AND $2", row, createRowCondition(write)));
+      pipeline.addStatement(
+          Sql.of(
+              """
+              WITH deleted AS (DELETE FROM $1 AND $2 RETURNING 1) SELECT phasegate.require_condition(
+                EXISTS (TABLE deleted) OR NOT row_security_active($3::text), $4)
+              """,
+              row,
+              createRowCondition(write),
+              table.name().text(),
+              writtenCondition));
       pipeline.addCondition(writtenCondition, Sql.of("NOT EXISTS (SELECT FROM $1)", row));
     }
   }
