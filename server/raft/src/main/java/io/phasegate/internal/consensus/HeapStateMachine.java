@@ -39,6 +39,7 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
   private final ChecksummedFile file;
   private final State<R> state;
   private long appliedIndex;
+  private boolean isLoaded;
 
   /** Creates a state machine that saves {@code state} in {@code directory}. */
   public HeapStateMachine(Disk disk, Path directory, State<R> state) {
@@ -50,6 +51,7 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
   @Override
   public long loadAppliedIndex() {
     file.readContents().ifPresent(this::restoreState);
+    isLoaded = true;
     return appliedIndex;
   }
 
@@ -77,10 +79,13 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
     return prepareWrite(file);
   }
 
-  /** Applying a command does no I/O, so the state on the heap is intact after a storage failure. */
+  /**
+   * Applying a command does no I/O, so the state on the heap is intact after a storage failure,
+   * unless that failure was the first read of the file.
+   */
   @Override
   public Optional<Runnable> prepareReopen() {
-    return Optional.of(prepareFlush());
+    return Optional.of(isLoaded ? prepareFlush() : () -> {});
   }
 
   @Override

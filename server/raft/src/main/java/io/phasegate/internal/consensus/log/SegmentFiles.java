@@ -83,7 +83,10 @@ final class SegmentFiles implements AutoCloseable {
   /** Makes {@code segment} the spare file. Overwriting it costs less than allocating a new one. */
   void recycleSegment(int segment) {
     closeFile(segment);
-    disk.renameFile(getPath(segment), directory.resolve(SPARE_FILE_NAME));
+    // An earlier call can have renamed the file, and then failed to sync the directory.
+    if (disk.exists(getPath(segment))) {
+      disk.renameFile(getPath(segment), directory.resolve(SPARE_FILE_NAME));
+    }
   }
 
   void deleteSegment(int segment) {

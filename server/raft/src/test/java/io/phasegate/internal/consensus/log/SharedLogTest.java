@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.internal.consensus.FaultyDisk;
 import io.phasegate.internal.consensus.protocol.Entry;
 import io.phasegate.internal.consensus.protocol.LogRecord;
 import io.phasegate.internal.runtime.DiskFile;
@@ -135,6 +136,20 @@ final class SharedLogTest {
     sharedLog.deleteFirstSegment();
 
     assertThat(readEntries(openLog().openGroup(1, 0, Runnable::run))).isEqualTo(entries);
+  }
+
+  @Test
+  void repeatsRecyclingWhoseRenameTookEffectAndFailed() {
+    writeEntries();
+    SegmentFiles files = new SegmentFiles(FaultyDisk.failFirstCall(disk, "renameFile"), DIRECTORY);
+    List<Integer> segments = files.listSegments();
+    assertThatThrownBy(() -> files.recycleSegment(segments.get(0)))
+        .hasMessageContaining("injected");
+
+    files.recycleSegment(segments.get(0));
+    files.recycleSegment(segments.get(1));
+
+    assertThat(files.listSegments()).isEqualTo(segments.subList(2, segments.size()));
   }
 
   @Test
