@@ -59,8 +59,8 @@ final class PostgresCluster implements AutoCloseable {
         """
         coordinator: {nodes: %1$s}
         cache: %2$s
-        table: {type: postgres, options: {url: '%3$s'}}
-        queue: {type: postgres, options: {url: '%4$s'}}
+        table: {type: postgres, options: {url: '%3$s', acceptDataLoss: true}}
+        queue: {type: postgres, options: {url: '%4$s', acceptDataLoss: true}}
         """
             .formatted(
                 TestCluster.formatNodes("coordinator", coordinatorCount),

@@ -108,6 +108,30 @@ class PostgresRecoveryTest {
   }
 
   @Test
+  void resumesCrashedServerUnaskedButBackupOnlyOnceLossIsAccepted() throws Exception {
+    cluster.nodes.stopNodes();
+    Path file = cluster.nodes.clusterFile;
+    Files.writeString(file, Files.readString(file).replace(", acceptDataLoss: true", ""));
+    try (TestCluster nodes = new TestCluster(file).startAllNodes();
+        Phasegate client = connectClient()) {
+      waitForHeartbeat();
+      cluster.server.restart();
+      assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("old"));
+      Path backup = cluster.server.createBackup(directory);
+      long lostRevision = writeAndCacheRow(client, "lost");
+      waitForHeartbeat();
+
+      cluster.server.restoreBackup(backup);
+
+      TestCluster.waitUntil(
+          () -> nodes.runSuccessfully("status").contains("can lack acknowledged commits"));
+      assertThat(Generations.getGeneration(client.getState().getEpoch())).isOne();
+      cluster.executeSql("SELECT phasegate.accept_data_loss()");
+      assertRecovered(client, lostRevision);
+    }
+  }
+
+  @Test
   void restoresFenceAndRevisionsAfterCutoverByLogicalReplication() throws Exception {
     cluster.executeSql("ALTER SYSTEM SET wal_level = logical");
     cluster.server.restart();

@@ -36,7 +36,7 @@ final class UpgradeFixture implements AutoCloseable {
     if (Files.exists(directory.resolve("dump.sql"))) {
       ServerAssumptions.assumeServersInstalled();
       database = PostgresServer.start(directory, ProcessBuilder::start, List.of());
-      settings = settings.replaceAll("jdbc:[^']+", database.getUri());
+      settings = settings.replaceAll("jdbc:[^']+'", database.getUri() + "', acceptDataLoss: true");
       restoreDump();
     } else {
       database = null;

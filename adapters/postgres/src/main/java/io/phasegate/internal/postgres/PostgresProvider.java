@@ -113,7 +113,8 @@ public final class PostgresProvider implements StoreProvider {
       ConnectionSource connections) {
     PostgresOptions options = PostgresOptions.parse(config.get().options());
     Database database = new Database(connections, options.connections(), environment);
-    ServerSurvey serverSurvey = new ServerSurvey(() -> parseUrl(config.get()));
+    ServerSurvey serverSurvey =
+        new ServerSurvey(() -> parseUrl(config.get()), options.acceptDataLoss());
     return kind == StoreKind.TABLE
         ? new PostgresTable(database, serverSurvey)
         : new PostgresQueue(database, serverSurvey, environment);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Baseline and enforce on a populated table, beside code without the library. */
 class BaselineTest extends TableFixture {
@@ -74,6 +75,40 @@ class BaselineTest extends TableFixture {
       TestDatabase.executeSql(
           connection, "SET ROLE pg_monitor; INSERT INTO carts (shop, body) VALUES ('a', '1')");
       assertThat(TestDatabase.executeSql(connection, "SELECT lastval()")).containsExactly("7000");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the trigger restores lastval() through a sequence that every role may read",
+      withExceptions = AssertionError.class)
+  void showsGeneratedKeyToNoOtherRole() throws SQLException {
+    executeSql(
+        "CREATE SEQUENCE public.ids START 7000; ALTER TABLE carts ALTER id SET DEFAULT nextval('ids')");
+    awaitResult(getStore().baselineTable(MAPPING));
+    executeSql("INSERT INTO carts (shop, body) VALUES ('a', '1')");
+
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      TestDatabase.executeSql(connection, "SET ROLE pg_monitor");
+      assertThat(TestDatabase.executeSql(connection, "SELECT last_value FROM pg_sequences"))
+          .doesNotContain("7000");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the trigger's nextval changes the sequence of lastval()",
+      withExceptions = AssertionError.class)
+  void keepsSequenceOfLastval() throws SQLException {
+    executeSql(
+        "CREATE SEQUENCE public.ids START 7000; ALTER TABLE carts ALTER id SET DEFAULT nextval('ids')");
+    awaitResult(getStore().baselineTable(MAPPING));
+
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      TestDatabase.executeSql(
+          connection,
+          "INSERT INTO carts (shop, body) VALUES ('a', '1'); SELECT setval('ids', 8000)");
+      assertThat(TestDatabase.executeSql(connection, "SELECT lastval()")).containsExactly("8000");
     }
   }
 

@@ -606,9 +606,7 @@ class DatabaseRecoveryTest extends TableFixture {
   }
 
   private static PostgresTable openTable(String url) {
-    return (PostgresTable)
-        POSTGRES.database.openStore(
-            StoreKind.TABLE, JsonNodeFactory.instance.objectNode().put("url", url));
+    return (PostgresTable) POSTGRES.database.openStore(StoreKind.TABLE, url);
   }
 
   private static RaiseFenceRequest createFenceRequest(FleetState state, long completedEpoch) {

@@ -1,64 +1,35 @@
 package io.phasegate.internal.postgres;
 
-import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.harness.servers.PostgresServer;
-import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
-import io.phasegate.protocol.StoreKind;
-import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the coordinator finds out about a former primary that still runs. */
-class FailoverTest extends TableFixture {
-  private final List<AutoCloseable> resources = new ArrayList<>();
-  private PostgresServer primary;
-
-  static String formatStandbySetting(PostgresServer source, String applicationName) {
-    URI uri = parseUri(source);
-    return "primary_conninfo=host=%s port=%d user=phasegate application_name=%s"
-        .formatted(uri.getHost(), uri.getPort(), applicationName);
-  }
-
-  @BeforeEach
-  void startPrimary() throws Exception {
-    primary = addResource(PostgresServer.start(directory, ProcessBuilder::start, List.of()));
-  }
-
-  @AfterEach
-  void closeResources() throws Exception {
-    for (AutoCloseable resource : resources) {
-      resource.close();
-    }
+class FailoverTest extends FailoverFixture {
+  FailoverTest() {
+    super(/* acceptsDataLoss= */ true);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void trustsLeaseOnlyForDirectStandby(boolean hasNames) throws Exception {
+  void trustsLeaseOnlyForNamedDirectStandby(boolean hasNames) throws Exception {
     PostgresServer direct = startStandby(primary, hasNames ? "direct" : "");
     PostgresServer cascaded = startStandby(direct, hasNames ? "cascaded" : "");
     pollUntilStandbyIsRecorded(openCoordinator(primary), cascaded);
 
     assertThat(promoteAndPoll(cascaded).getFormerServerMayServe()).isTrue();
-    assertThat(promoteAndPoll(direct).getFormerServerMayServe()).isFalse();
+    assertThat(promoteAndPoll(direct).getFormerServerMayServe()).isEqualTo(!hasNames);
   }
 
   @Test
@@ -95,29 +66,25 @@ class FailoverTest extends TableFixture {
   }
 
   @Test
-  void trustsLeaseForStandbyWithClearedConninfoAtOtherAddress() throws Exception {
-    PostgresServer standby =
-        addResource(
-            primary.startStandby(directory, List.of("listen_addresses=127.0.0.1,127.0.0.2")));
+  void distrustsLeaseForStandbyWithClearedConninfo() throws Exception {
+    PostgresServer standby = addResource(primary.startStandby(directory, List.of()));
     pollUntilStandbyIsRecorded(openCoordinator(primary), standby);
     queryServer(standby, "ALTER SYSTEM RESET primary_conninfo");
     queryServer(standby, "SELECT pg_reload_conf()");
-    queryServer(standby, "SELECT pg_promote()");
 
-    FencedStore newLeader = openUrl(standby.getUri().replace("127.0.0.1", "127.0.0.2"));
-
-    assertThat(pollUntil(newLeader, state -> true).getFormerServerMayServe()).isFalse();
+    assertThat(promoteAndPoll(standby).getFormerServerMayServe()).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "direct"})
-  void trustsLeaseForStandbyThatRestartedAfterItsPromotion(String name) throws Exception {
+  void trustsLeaseForNamedStandbyThatRestartedAfterItsPromotion(String name) throws Exception {
     PostgresServer standby = startStandby(primary, name);
     pollUntilStandbyIsRecorded(openCoordinator(primary), standby);
     queryServer(standby, "SELECT pg_promote()");
     standby.restart();
 
-    assertThat(pollUntil(openStore(standby), state -> true).getFormerServerMayServe()).isFalse();
+    assertThat(pollUntil(openStore(standby), state -> true).getFormerServerMayServe())
+        .isEqualTo(name.isEmpty());
   }
 
   @Test
@@ -216,102 +183,5 @@ class FailoverTest extends TableFixture {
         .isNotPositive();
     assertThatThrownBy(() -> queryServer(server, "SELECT phasegate.confirm_primary('TABLE')"))
         .hasMessageContaining("confirm that the server is the primary");
-  }
-
-  private PostgresServer startStandby(PostgresServer source, String name) throws Exception {
-    PostgresServer standby =
-        addResource(
-            source.startStandby(
-                directory,
-                name.isEmpty() ? List.of() : List.of(formatStandbySetting(source, name))));
-    TestDatabase.waitUntil(
-        () -> !queryServer(source, "SELECT pid FROM pg_stat_replication").isEmpty());
-    return standby;
-  }
-
-  private void changeSetting(String name, String value) throws Exception {
-    queryServer(primary, "ALTER SYSTEM SET %s = '%s'".formatted(name, value));
-    queryServer(primary, "SELECT pg_reload_conf()");
-    TestDatabase.waitUntil(() -> queryServer(primary, "SHOW " + name).contains(value));
-  }
-
-  private void pollUntilStandbyIsRecorded(FencedStore coordinator, PostgresServer standby)
-      throws Exception {
-    String query = "SELECT heartbeat_count FROM phasegate.heartbeats WHERE standbys <> '[]'";
-    TestDatabase.waitUntil(
-        () -> {
-          awaitResult(coordinator.getRecoveryState(0));
-          return !queryServer(primary, query).isEmpty();
-        });
-    String position = queryServer(primary, "SELECT pg_current_wal_flush_lsn()").get(0);
-    TestDatabase.waitUntil(
-        () ->
-            queryServer(standby, "SELECT pg_last_wal_replay_lsn() >= '" + position + "'")
-                .contains("t"));
-  }
-
-  private RecoveryState promoteAndPoll(PostgresServer standby) throws Exception {
-    queryServer(standby, "SELECT pg_promote()");
-    return pollUntil(openStore(standby), state -> true);
-  }
-
-  private long pollUntilDeparture(FencedStore coordinator) throws Exception {
-    TestDatabase.waitUntil(
-        () -> queryServer(primary, "SELECT pid FROM pg_stat_replication").isEmpty());
-    queryServer(
-        primary,
-        "UPDATE phasegate.known_standbys SET standby_time = now() - interval '11 seconds'");
-    return pollUntil(coordinator, state -> state.getStandbyDepartureCount() > 0)
-        .getStandbyDepartureCount();
-  }
-
-  private static RecoveryState pollUntil(FencedStore store, Predicate<RecoveryState> condition)
-      throws Exception {
-    AtomicReference<RecoveryState> latest = new AtomicReference<>();
-    TestDatabase.waitUntil(
-        () -> {
-          latest.set(store.getRecoveryState(0).exceptionally(error -> null).join());
-          return latest.get() != null && condition.test(latest.get());
-        });
-    return latest.get();
-  }
-
-  private FencedStore openCoordinator(PostgresServer... servers) {
-    FencedStore store = openStore(servers);
-    raiseFirstFence(store);
-    return store;
-  }
-
-  private void raiseFirstFence(FencedStore store) {
-    awaitResult(
-        store.raiseFence(RaiseFenceRequest.newBuilder().setState(createState(1, 1, 1)).build()));
-  }
-
-  private FencedStore openStore(PostgresServer... servers) {
-    return openUrl(
-        Stream.of(servers)
-            .map(server -> parseUri(server).getAuthority())
-            .collect(Collectors.joining(",", "jdbc:postgresql://", "/postgres?user=phasegate")));
-  }
-
-  private FencedStore openUrl(String url) {
-    return addResource(
-        POSTGRES.database.openStore(
-            StoreKind.TABLE, JsonNodeFactory.instance.objectNode().put("url", url)));
-  }
-
-  private <T extends AutoCloseable> T addResource(T resource) {
-    resources.add(0, resource);
-    return resource;
-  }
-
-  private static URI parseUri(PostgresServer server) {
-    return URI.create(server.getUri().substring("jdbc:".length()));
-  }
-
-  private static List<String> queryServer(PostgresServer server, String sql) throws SQLException {
-    try (Connection connection = DriverManager.getConnection(server.getUri())) {
-      return TestDatabase.executeSql(connection, sql);
-    }
   }
 }

@@ -111,7 +111,7 @@ class PrimaryLeaseTest extends TableFixture {
     forgetStandbys();
     standby.close();
     waitForStandbyCount(0);
-    String setting = FailoverTest.formatStandbySetting(POSTGRES.database.server, "replica");
+    String setting = FailoverFixture.formatStandbySetting(POSTGRES.database.server, "replica");
     standby = POSTGRES.database.server.startStandby(directory, List.of(setting));
     pollUntilStandbyIsCounted();
 

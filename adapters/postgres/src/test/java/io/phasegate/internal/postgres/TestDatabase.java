@@ -38,7 +38,13 @@ public final class TestDatabase implements AutoCloseable {
   }
 
   FencedStore openStore(StoreKind kind) {
-    return openStore(kind, JsonNodeFactory.instance.objectNode().put("url", server.getUri()));
+    return openStore(kind, server.getUri());
+  }
+
+  /** The store resumes a restored or promoted database without an operator. */
+  FencedStore openStore(StoreKind kind, String url) {
+    return openStore(
+        kind, JsonNodeFactory.instance.objectNode().put("url", url).put("acceptDataLoss", true));
   }
 
   FencedStore openStore(StoreKind kind, JsonNode options) {

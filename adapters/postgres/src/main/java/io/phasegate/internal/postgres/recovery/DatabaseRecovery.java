@@ -44,12 +44,14 @@ public final class DatabaseRecovery {
       ServerRun currentRun,
       FleetState fence,
       boolean isRestoreComplete,
-      long departureCount) {}
+      long departureCount,
+      List<String> synchronousNames) {}
 
   private final StoreKind kind;
   private final Environment environment;
   private final FormerPrimaries formerPrimaries;
   private final LeaseRenewals leases;
+  private final SuccessorCheck successorCheck;
 
   /** The database has had a fence of at least this epoch. */
   private final AtomicLong storedEpoch = new AtomicLong();
@@ -72,6 +74,7 @@ public final class DatabaseRecovery {
     this.environment = environment;
     this.formerPrimaries = formerPrimaries;
     this.leases = new LeaseRenewals(kind, formerPrimaries);
+    this.successorCheck = new SuccessorCheck(kind, environment, formerPrimaries.acceptsDataLoss());
   }
 
   /** Remembers what the coordinator expects of the database. */
@@ -152,40 +155,45 @@ public final class DatabaseRecovery {
                     pipeline, snapshot.stored(), snapshot.currentRun(), previousHeartbeat))
             .withCountAbove(loggedCount);
     addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
-    pipeline.addStatement(
-        Sql.of(
-            """
-            UPDATE phasegate.heartbeats SET heartbeat_count = $1, run_id = $2, database_id = $3,
-              timeline = $4, statistics_reset_time = $5, suspension = $6, recovery_id = $7, $9
-            WHERE store = $8
-            """,
-            next.count(),
-            next.run().runId(),
-            next.run().databaseId(),
-            next.run().timeline(),
-            next.run().statisticsResetTime(),
-            next.suspension().name(),
-            next.recoveryId(),
-            kind.name(),
+    List<List<String>> synchronousNames =
+        pipeline.addQuery(
             Sql.of(
                 """
+            UPDATE phasegate.heartbeats SET heartbeat_count = $1, run_id = $2, database_id = $3,
+              timeline = $4, statistics_reset_time = $5, suspension = $6, recovery_id = $7, $8
+            """,
+                next.count(),
+                next.run().runId(),
+                next.run().databaseId(),
+                next.run().timeline(),
+                next.run().statisticsResetTime(),
+                next.suspension().name(),
+                next.recoveryId(),
+                Sql.of(
+                    """
                 checked_generation = $1, replaced_heartbeat_count = $2, former_server_may_run = $3,
                   earlier_recovery_ids = $4, former_server_may_serve = $5, inherited_heartbeat_count = $6,
-                  standbys = phasegate.describe_known_standbys(store, standbys, $7, $8)
+                  standbys = $7
+                WHERE store = $8 RETURNING $9
                 """,
-                next.succession().checkedGeneration(),
-                next.succession().replacedCount(),
-                next.succession().formerServerMayRun(),
-                Sql.bindLongs(next.succession().earlierRecoveryIds()),
-                next.succession().formerServerMayServe(),
-                next.succession().inheritedCount(),
-                next.count(),
-                loggedCount)));
+                    next.succession().checkedGeneration(),
+                    next.succession().replacedCount(),
+                    next.succession().formerServerMayRun(),
+                    Sql.bindLongs(next.succession().earlierRecoveryIds()),
+                    next.succession().formerServerMayServe(),
+                    next.succession().inheritedCount(),
+                    StandbyRecords.createNextValue(next.count(), loggedCount),
+                    kind.name(),
+                    StandbyRecords.RECORDED_SYNCHRONOUS_NAMES)),
+            row -> ResultColumns.readList(row, 1, String[].class));
     if (kind == StoreKind.QUEUE) {
       pipeline.addStatement(Sql.of("SELECT phasegate.advance_queue_time()"));
     }
     pipeline.commit();
     previousHeartbeat = next;
+    long requiredCount =
+        successorCheck.recordHeartbeat(
+            next.count(), snapshot.synchronousNames(), synchronousNames.get(0));
     if (kind == StoreKind.QUEUE && next.suspension() != Heartbeat.Suspension.NONE) {
       // A refusal of the resumption instead would begin a generation with each attempt.
       UnsequencedMessages.checkRestoredQueue(pipeline, requested);
@@ -196,14 +204,14 @@ public final class DatabaseRecovery {
         .setReplacedHeartbeatCount(next.succession().replacedCount())
         .setFormerServerMayRun(next.succession().formerServerMayRun())
         .setFormerServerMayServe(next.succession().isFormerServerUnrestricted(loggedCount))
-        .setStandbyDepartureCount(snapshot.departureCount())
+        .setStandbyDepartureCount(Math.max(snapshot.departureCount(), requiredCount))
         .setRecoveryId(next.recoveryId())
         .build();
   }
 
   /**
-   * Throws if the database is another cluster's, or serves although the cluster has left it.
-   * Returns whether it has a heartbeat.
+   * Throws if the database is another cluster's, serves although the cluster has left it, or fails
+   * the {@link SuccessorCheck}. Returns whether it has a heartbeat.
    */
   public boolean checkDatabase(Pipeline pipeline) throws SQLException {
     return loadCheckedSnapshot(pipeline).stored().count() > 0;
@@ -282,6 +290,7 @@ public final class DatabaseRecovery {
 
   private Snapshot loadCheckedSnapshot(Pipeline pipeline) throws SQLException {
     long minEpoch = storedEpoch.get();
+    long loggedCount = loggedDepartureCount;
     Heartbeat previous = previousHeartbeat;
     // Crash recovery resets the statistics, and a clean stop saves them.
     Sql query =
@@ -295,11 +304,12 @@ public final class DatabaseRecovery {
               state, checked_generation, replaced_heartbeat_count, former_server_may_run,
               EXISTS (SELECT FROM pg_policy WHERE polrelid = 'phasegate.schema_version'::regclass)
                 AND NOT $2, earlier_recovery_ids, former_server_may_serve, inherited_heartbeat_count,
-              (SELECT coalesce(max(departure_count), 0) FROM phasegate.list_recorded_standbys(standbys))
+              (SELECT coalesce(max(departure_count), 0) FROM phasegate.list_recorded_standbys(standbys)), $3
             FROM phasegate.heartbeats JOIN phasegate.control USING (store) WHERE store = $1
             """,
             kind.name(),
-            Schema.IS_RESTORE_RUNNING);
+            Schema.IS_RESTORE_RUNNING,
+            StandbyRecords.RECORDED_SYNCHRONOUS_NAMES);
     Snapshot snapshot = pipeline.commitQuery(query, DatabaseRecovery::readSnapshot).get(0);
     ClusterIdentities.checkStore(snapshot.fence(), clusterId);
     checkRestoreComplete(snapshot);
@@ -313,8 +323,12 @@ public final class DatabaseRecovery {
           "the database with minimumEpoch=%d is empty or an old primary; to use it anyway, run SELECT phasegate.accept_data_loss()"
               .formatted(snapshot.fence().getEpoch()));
     }
-    if (snapshot.fence().getEpoch() < minEpoch
-        && snapshot.stored().suspension() != Heartbeat.Suspension.DATA_LOSS) {
+    boolean lacksFence =
+        snapshot.fence().getEpoch() < minEpoch
+            && snapshot.stored().suspension() != Heartbeat.Suspension.DATA_LOSS;
+    successorCheck.checkDatabase(
+        pipeline, snapshot.stored(), snapshot.currentRun(), previous, loggedCount, lacksFence);
+    if (lacksFence) {
       // A step can follow the last heartbeat, and the next fence would hide its loss.
       addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
       pipeline.addStatement(
@@ -372,7 +386,8 @@ public final class DatabaseRecovery {
         readRun(row, 8),
         ResultColumns.readMessage(row, 12, ShardControlState.parser()).getFence(),
         row.getBoolean(16),
-        row.getLong(20));
+        row.getLong(20),
+        ResultColumns.readList(row, 21, String[].class));
   }
 
   private static ServerRun readRun(ResultSet row, int firstIndex) throws SQLException {

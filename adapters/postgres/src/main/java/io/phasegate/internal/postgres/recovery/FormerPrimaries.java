@@ -66,6 +66,10 @@ public final class FormerPrimaries implements AutoCloseable {
     this.worker = environment.createWorkerPool("postgres-survey", 1);
   }
 
+  boolean acceptsDataLoss() {
+    return survey.acceptsDataLoss;
+  }
+
   /** Looks for a promoted standby if {@code poll} fails or stalls, and then moves to it. */
   void watchPoll(CompletableFuture<?> poll) {
     poll.whenComplete(

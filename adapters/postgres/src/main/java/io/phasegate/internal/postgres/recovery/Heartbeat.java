@@ -26,7 +26,7 @@ public record Heartbeat(
   /** Why a store waits for a new generation. */
   public enum Suspension {
     NONE,
-    /** Also after a promotion: nothing shows that the standby was a synchronous one. */
+    /** Also after a synchronous failover, which can undo a commit that was visible. */
     DATA_LOSS
   }
 
@@ -169,6 +169,11 @@ public record Heartbeat(
             || isOfRun(previous.run)
             // A standby need not have reconnected since the primary's restart.
             || (run.hasSameHistory(previous.run) && !lacksManyHeartbeats(previous)));
+  }
+
+  /** Returns whether a later heartbeat than this stored one is known to have committed. */
+  boolean lacksHeartbeat(@Nullable Heartbeat previous, long loggedCount) {
+    return (previous != null && count < previous.count) || (count > 0 && count < loggedCount);
   }
 
   boolean lacksManyHeartbeats(@Nullable Heartbeat previous) {

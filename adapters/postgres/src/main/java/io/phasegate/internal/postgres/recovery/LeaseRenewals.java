@@ -49,14 +49,10 @@ final class LeaseRenewals {
       Pipeline pipeline, Heartbeat stored, ServerRun currentRun, @Nullable Heartbeat previous)
       throws SQLException {
     if (stored.isOfFormerPrimary(currentRun, previous)) {
-      Sql query =
-          Sql.of(
-              "SELECT phasegate.was_known_standby($1, $2)",
-              kind.name(),
-              stored.lacksManyHeartbeats(previous));
-      return pipeline.commitQuery(query, row -> row.getBoolean(1)).get(0)
-          ? FormerServer.KNEW_THIS_STANDBY
-          : FormerServer.UNKNOWN;
+      return StandbyRecords.loadRole(pipeline, kind, stored.lacksManyHeartbeats(previous))
+              == StandbyRecords.Role.UNKNOWN
+          ? FormerServer.UNKNOWN
+          : FormerServer.KNEW_THIS_STANDBY;
     }
     String runId = renewedRunId;
     return stored.succession().formerServerMayServe()

@@ -26,8 +26,16 @@ public final class ServerSurvey {
 
   private final Supplier<JdbcUrl> url;
 
+  /** Whether one of these servers may succeed another whose acknowledged commits it can lack. */
+  final boolean acceptsDataLoss;
+
   public ServerSurvey(Supplier<JdbcUrl> url) {
+    this(url, /* acceptsDataLoss= */ false);
+  }
+
+  public ServerSurvey(Supplier<JdbcUrl> url, boolean acceptsDataLoss) {
     this.url = url;
+    this.acceptsDataLoss = acceptsDataLoss;
   }
 
   /** Returns the highest fence of the servers that answer, or 0 if the URL has only one. */

@@ -67,7 +67,7 @@ public record SchemaMigrator(
               readScript("migrations/last-values.sql"))
           .addGatedScript(
               ClusterVersion.POSTGRES_STANDBY_WAITS.getNumber(),
-              readScript("migrations/functions-only.sql"));
+              readScript("migrations/standby-names.sql"));
 
   SchemaMigrator(List<String> scripts, List<String> functionScripts) {
     this(scripts, functionScripts, List.of());
