@@ -21,3 +21,9 @@ CREATE FUNCTION log_row() RETURNS trigger LANGUAGE plpgsql AS
   'BEGIN INSERT INTO audit VALUES (NEW.id, to_jsonb(NEW)); RETURN NULL; END';
 CREATE FUNCTION fetch_email(source refcursor) RETURNS text LANGUAGE plpgsql AS
   'DECLARE item items; BEGIN FETCH source INTO item; RETURN item.email; END';
+CREATE FUNCTION count_keys(anyelement) RETURNS bigint LANGUAGE plpgsql AS
+  $$ BEGIN RETURN (SELECT count(*) FROM json_object_keys(to_json($1)) k WHERE k = 'phone'); END $$;
+CREATE FUNCTION count_sql_keys(anyelement) RETURNS bigint LANGUAGE sql AS
+  $$ SELECT count(*) FROM json_object_keys(to_json($1)) k WHERE k = 'phone' $$;
+CREATE VIEW item_documents AS SELECT to_json(i)::text AS document FROM items i;
+CREATE VIEW recent_documents AS SELECT document FROM item_documents;

@@ -132,6 +132,10 @@ final class SqlCommand extends OperatorCommand {
           FencedConnection.wrapConnection(
               delegate, session, runner, new RowCommitter(runner, table, invalidator));
       connection.setAutoCommit(false);
+      try (Statement start = connection.createStatement()) {
+        // start_edit refuses a higher default_transaction_isolation.
+        start.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+      }
       try (PreparedStatement start =
               connection.prepareStatement(
                   "SELECT phasegate.start_edit(?), set_config('statement_timeout', ?, true), set_config('phasegate.assumes_write_version', 'on', true)");

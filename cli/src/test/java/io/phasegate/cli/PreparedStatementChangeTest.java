@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import static io.phasegate.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.phasegate.core.format.SqlTable;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -15,6 +17,7 @@ import java.sql.Statement;
 import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +103,40 @@ class PreparedStatementChangeTest {
       assertThatThrownBy(() -> statement.addBatch("CREATE TABLE backup AS TABLE items"))
           .hasFieldOrPropertyWithValue("SQLState", "PG011");
       assertThat(statement.executeBatch()).containsExactly(0, 1);
+    }
+  }
+
+  @Test
+  void listsOnlyColumnsOfBuildInMetadata() throws Exception {
+    try (Phasegate build = cluster.connectSqlBuild(ORIGINAL);
+        Connection connection = build.getDataSource().getConnection()) {
+      applyBuild(RENAMED);
+
+      List<String> names = new ArrayList<>();
+      for (ResultSet rows = connection.getMetaData().getColumns(null, null, "items", null);
+          rows.next(); ) {
+        names.add(rows.getString("COLUMN_NAME"));
+      }
+      assertThat(names).containsExactly("id", "title", "brand");
+    }
+  }
+
+  @Test
+  void returnsResultOfOtherTableFromQueryThatSpansChange() throws Exception {
+    try (Phasegate build = cluster.connectSqlBuild(ORIGINAL);
+        Connection connection = build.getDataSource().getConnection();
+        Connection blocker = DriverManager.getConnection(cluster.server.getUri())) {
+      blocker.setAutoCommit(false);
+      PostgresCluster.executeSql(blocker, "LOCK sellers");
+      FutureTask<List<String>> query =
+          new FutureTask<>(() -> PostgresCluster.executeSql(connection, "TABLE sellers"));
+      new Thread(query).start();
+      waitUntil(() -> !cluster.executeSql("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+
+      applyBuild(RENAMED);
+      blocker.commit();
+
+      assertThat(query.get()).containsExactly("1", "2", "3");
     }
   }
 

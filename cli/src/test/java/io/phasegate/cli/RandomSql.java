@@ -33,7 +33,11 @@ record RandomSql(Random random) {
                   "%s::text",
                   "(%s.*)::text",
                   "(%s IS NULL)::text",
-                  "concat(1, %s.*)")
+                  "concat(1, %s.*)",
+                  "(SELECT to_json(z)::text FROM (SELECT DISTINCT %s AS z) q)",
+                  "(SELECT z::text FROM (SELECT %s UNION ALL SELECT NULL LIMIT 1) q (z))",
+                  "to_json(NULLIF(%s, NULL))::text",
+                  "%s::text || get_item(1)::text")
               .formatted(choose("a", "a", "b", "items"));
       case 6 -> "coalesce(" + choose("name", "fax") + ", 'x')";
       default ->

@@ -37,6 +37,10 @@ import org.postgresql.ds.PGSimpleDataSource;
  */
 class ReferenceDatabaseTest {
   private static final String ERROR_PREFIX = "error ";
+
+  /** The SQLSTATEs that docs/reference/column-changes.md lists for a refused statement. */
+  private static final String REFUSAL = "(?s)error (PG011|42702|42803|42501).*";
+
   private static final String KEYS_PREFIX = "KEYS ";
   private static final List<String> TABLES = List.of("items", "events");
 
@@ -95,7 +99,10 @@ class ReferenceDatabaseTest {
     String description = "version=" + version + " " + line;
     Build build = builds.get(version - 1);
     String expected = runScript(build.reference(), fields[3]);
-    if (!addsColumn && expected.startsWith(ERROR_PREFIX) && fields[3].contains("name")) {
+    if (expected.startsWith(ERROR_PREFIX)
+        && ((!addsColumn && fields[3].contains("name"))
+            || (fields[2].startsWith("SQL/JSON")
+                && build.reference().getMetaData().getDatabaseMajorVersion() < 17))) {
       return;
     }
     assertions.assertThat(expected).as(description).doesNotStartWith(ERROR_PREFIX);
@@ -105,7 +112,7 @@ class ReferenceDatabaseTest {
     for (int runCount = 0; runCount < 2; runCount++) {
       String actual = runScript(build.wrapped(), fields[3]);
       if (isRefused) {
-        assertions.assertThat(actual).as(description).matches("(?s)error (PG011|42702|42501).*");
+        assertions.assertThat(actual).as(description).matches(REFUSAL);
       } else {
         assertions.assertThat(actual).as(description).isEqualTo(expected);
       }
@@ -124,7 +131,7 @@ class ReferenceDatabaseTest {
       if (!expected.startsWith(ERROR_PREFIX)) {
         validCount++;
         String actual = runScript(builds.get(version - 1).wrapped(), script);
-        if (actual.startsWith(ERROR_PREFIX)) {
+        if (actual.matches(REFUSAL)) {
           errorCount++;
         } else {
           assertions
@@ -142,7 +149,7 @@ class ReferenceDatabaseTest {
     PostgresCluster cluster = addResource(new PostgresCluster(directory));
     cluster.executeSql("CREATE ROLE reader; " + readResource("schema.sql"));
     TABLES.forEach(table -> cluster.nodes.runSuccessfully("enforce " + table));
-    String url = cluster.server.getUri() + "&prepareThreshold=0";
+    String url = cluster.server.getUri() + "&prepareThreshold=0&defaultRowFetchSize=1";
     String poolUrl =
         usesPooler ? addResource(new PgBouncer(directory, cluster.server)).getUri() : url;
     for (int version = 1; version <= 2; version++) {

@@ -14,6 +14,7 @@ import io.phasegate.core.format.SqlTable;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.node.http.AdminJson;
 import io.phasegate.internal.protocol.ClusterVersions;
+import io.phasegate.internal.postgres.column.ColumnReadiness;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.GetRowRequest;
 import java.io.IOException;
@@ -434,6 +435,37 @@ class SqlWritersTest {
     assertThat(runSql("--file=" + script, "--json").expectExitCode(ExitCode.SUCCESS).output())
         .contains("\"rows\":[[\"new?\",null]]");
     assertThat(getTitle()).contains("new?");
+  }
+
+  @Test
+  void commandIgnoresDefaultIsolationOfDatabase() throws Exception {
+    cluster.executeSql("ALTER DATABASE postgres SET default_transaction_isolation = serializable");
+
+    runSql("UPDATE products SET title = 'new'").expectExitCode(ExitCode.SUCCESS);
+
+    assertThat(getTitle()).contains("new");
+  }
+
+  /** The database reports a change of which the process does not know, as after a pause. */
+  @Test
+  void refusesResultAndWriteOfProcessThatHasMissedChange() throws Exception {
+    try (Connection connection = client.getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      executeSql(connection, "SELECT * FROM products");
+      cluster.executeSql(
+          """
+          CREATE OR REPLACE FUNCTION phasegate.list_column_changes() RETURNS json LANGUAGE sql AS
+            $$SELECT '[{"format": "products", "version": 2, "start_epoch": 999999, "stage": "READY"}]'::json$$
+          """);
+      Thread.sleep(ColumnReadiness.LEASE_DURATION.toMillis());
+
+      for (String sql :
+          List.of("SELECT * FROM products", "INSERT INTO notes SELECT p::text FROM products p")) {
+        assertThatThrownBy(() -> executeSql(connection, sql))
+            .hasMessageContaining("the columns of table=products have changed")
+            .hasFieldOrPropertyWithValue("SQLState", "40003");
+      }
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.RequestHeader;
+import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -50,7 +51,7 @@ public interface SqlSession {
     ENDS_TRANSACTION,
     /** A statement can be DDL, which needs {@link #prepareSchemaChange} in a transaction. */
     MAY_CHANGE_SCHEMA,
-    /** Every statement is SHOW, SET, RESET or LOCK, which take no snapshot. */
+    /** No statement takes a snapshot, as SHOW, SET, LOCK and SAVEPOINT do not. */
     TAKES_NO_SNAPSHOT,
     /** A statement has RETURNING, so the driver adds none for the generated keys. */
     HAS_RETURNING,
@@ -144,6 +145,22 @@ public interface SqlSession {
   /** Returns the 1-based indexes of the result's columns that belong to other versions. */
   default BitSet findHiddenColumns(ResultSetMetaData metadata) throws SQLException {
     return new BitSet();
+  }
+
+  /** Returns the result of {@code DatabaseMetaData.getColumns} for the build's versions. */
+  default ResultSet filterCatalogColumns(ResultSet columns) throws SQLException {
+    return columns;
+  }
+
+  /** Makes {@link #tagStatements} know the column changes of {@code state}, or of a later one. */
+  default void adoptColumnChanges(FleetState state) {}
+
+  /**
+   * Returns a table that has columns which {@code state} does not announce, or has dropped those of
+   * the build's version. Begins no transaction, and may repeat a recent answer.
+   */
+  default Optional<String> findNewerTable(FleetState state) throws SQLException {
+    return Optional.empty();
   }
 
   /**

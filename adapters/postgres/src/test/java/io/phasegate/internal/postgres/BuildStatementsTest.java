@@ -134,27 +134,21 @@ class BuildStatementsTest extends SqlTableFixture {
       })
   void refusesNarrowedCopyThatFunctionCanAssignToRowType(String creation) throws Exception {
     renameTitle();
-    String reader =
-        "CREATE OR REPLACE FUNCTION read_brand() RETURNS text LANGUAGE plpgsql AS"
-            + " $$ DECLARE r items%%ROWTYPE; BEGIN %s; RETURN r.brand; END $$";
-    executeSql(reader.formatted("SELECT * INTO r FROM items"));
-    assertThat(runAs(2, creation, "SELECT count(*) FROM staged")).containsExactly("2");
+    // The function does not exist yet.
+    assertThatThrownBy(() -> runAs(2, creation))
+        .hasMessageContainingAll("table=staged", "create it with LIKE")
+        .hasFieldOrPropertyWithValue("SQLState", "PG011");
 
-    for (String read :
-        List.of(
-            "SELECT * INTO r FROM staged ORDER BY 1",
-            "EXECUTE 'TABLE sta' || 'ged ORDER BY 1' INTO r")) {
-      executeSql(reader.formatted(read));
-      assertThatThrownBy(() -> runAs(2, creation, "SELECT read_brand()"))
-          .hasMessageContainingAll("table=staged", "function=read_brand()", "create it with LIKE");
-      assertThat(
-              runAs(
-                  2,
-                  "CREATE TEMP TABLE staged (LIKE items)",
-                  "INSERT INTO staged (id, brand, name) SELECT id, brand, name FROM items",
-                  "SELECT read_brand()"))
-          .containsExactly("Ann");
-    }
+    executeSql(
+        "CREATE OR REPLACE FUNCTION read_brand() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r"
+            + " items%ROWTYPE; BEGIN SELECT * INTO r FROM staged ORDER BY 1; RETURN r.brand; END $$");
+    assertThat(
+            runAs(
+                2,
+                "CREATE TEMP TABLE staged (LIKE items)",
+                "INSERT INTO staged (id, brand, name) SELECT id, brand, name FROM items",
+                "SELECT read_brand()"))
+        .containsExactly("Ann");
   }
 
   @Test
@@ -611,7 +605,7 @@ class BuildStatementsTest extends SqlTableFixture {
             "name IN (SELECT name FROM sellers UNION SELECT brand FROM items)",
             "EXISTS (SELECT FROM sellers s JOIN (SELECT) o ON name = 'Ann' JOIN items ON true)",
             "EXISTS (WITH items AS (SELECT 'Ann' brand) SELECT FROM items WHERE brand = name)",
-            "EXISTS (SELECT FROM items i (a, b, c, d) WHERE c = name)")) {
+            "EXISTS (SELECT FROM items i (a, b, c) WHERE c = name)")) {
       assertThat(runAs(1, "SELECT id FROM sellers WHERE " + condition))
           .as(condition)
           .containsExactly("1");

@@ -487,4 +487,54 @@ class ColumnTriggerTest extends SqlTableFixture {
     contractOldestVersion();
     assertThat(describeTable()).noneMatch(line -> line.startsWith("title"));
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECLARE item items%ROWTYPE; BEGIN SELECT * INTO item FROM history; END",
+        "DECLARE item items; BEGIN SELECT id, title INTO item FROM items; END",
+        "DECLARE item public.items; BEGIN FOR item IN SELECT * FROM history LOOP END LOOP; END"
+      })
+  void refusesFunctionThatFillsRowVariableFromOtherSource(String body) throws Exception {
+    executeSql(TABLES + "CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS '" + body + "'");
+    assertRefused(
+        columns -> columns.renameColumn("title", "name"), "function=f() fills a variable");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "json LANGUAGE sql AS 'SELECT to_json(i) FROM items i'",
+        "jsonb LANGUAGE sql AS 'SELECT jsonb_agg(items.* ORDER BY id) FROM public.items'",
+        "json LANGUAGE sql AS 'SELECT json_build_object(''item'', i) FROM items AS i'",
+        "json LANGUAGE sql AS 'SELECT json_agg(page) FROM (SELECT * FROM items LIMIT 9) page'",
+        "text LANGUAGE sql AS 'SELECT md5(i::text) FROM items i'",
+        "jsonb LANGUAGE plpgsql AS 'DECLARE r record; BEGIN SELECT * INTO r FROM items; RETURN to_jsonb(r); END'"
+      })
+  void refusesFunctionThatReturnsSerializedRow(String definition) throws Exception {
+    executeSql(TABLES + "CREATE FUNCTION f() RETURNS " + definition);
+    assertRefused(columns -> columns.renameColumn("title", "name"), "function=f() can return");
+  }
+
+  @Test
+  void acceptsFunctionsThatReturnNoSerializedRow() throws Exception {
+    executeSql(
+        TABLES
+            + """
+            CREATE TABLE entries (entry jsonb);
+            CREATE FUNCTION log_items() RETURNS void LANGUAGE sql AS 'INSERT INTO entries SELECT to_jsonb(i) FROM items i';
+            CREATE FUNCTION list_ids() RETURNS json LANGUAGE sql AS
+              'SELECT json_agg(page) FROM (SELECT i.id, to_json(i.id), i.id::text AS label FROM items i) page';
+            CREATE FUNCTION list_entries() RETURNS json LANGUAGE sql AS 'SELECT json_agg(l) FROM entries l, items'
+            """);
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    contractOldestVersion();
+    assertThat(describeTable()).noneMatch(line -> line.startsWith("title"));
+  }
+
+  @Test
+  void refusesViewThatReadsWholeRow() throws Exception {
+    executeSql(TABLES + "CREATE VIEW documents AS SELECT to_json(i) FROM items i");
+    assertRefused(columns -> columns.renameColumn("title", "name"), "view=documents reads");
+  }
 }

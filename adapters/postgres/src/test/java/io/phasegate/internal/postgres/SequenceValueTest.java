@@ -68,7 +68,6 @@ class SequenceValueTest extends SqlTableFixture {
           id         | 2 | (item_id) VALUES (nextval('ids'))
           item_id    | 1 | (title) VALUES ('a')
           item_id    | 2 | (title) VALUES ('a')
-          id item_id | 1 | (title) VALUES ('a')
           id item_id | 2 | (title) VALUES ('a')
           id item_id | 2 | (item_id) VALUES (nextval('ids'))
           """)
@@ -92,6 +91,8 @@ class SequenceValueTest extends SqlTableFixture {
           id         | draw_id()      | 2 | (item_id) VALUES (7)              | 7
           item_id    | nextval('ids') | 1 | (id) VALUES (7)                   | 7
           id item_id | nextval('ids') | 1 | (id) VALUES (nextval('ids'))      | 5000
+          id item_id | nextval('ids') | 1 | (title) VALUES ('a')              | 5000
+          id item_id | nextval('ids') | 1 | (/* a) from b */ id) VALUES (7)   | 7
           """)
   void storesExplicitKeyAndReturnsNoUnusedValue(
       String columns, String expression, int version, String values, String expectedKey)

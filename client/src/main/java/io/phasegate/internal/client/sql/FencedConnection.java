@@ -12,6 +12,7 @@ import io.phasegate.protocol.RequestHeader;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
@@ -100,7 +101,9 @@ public final class FencedConnection extends JdbcProxy<Connection> {
         return createStatement(method, arguments);
       }
       case "getMetaData" -> {
-        return new OwnedProxy<>(DatabaseMetaData.class, delegate.getMetaData(), proxy).proxy;
+        return new OwnedProxy<>(
+                DatabaseMetaData.class, delegate.getMetaData(), proxy, this::filterCatalog)
+            .proxy;
       }
       case "nativeSQL" -> {
         TaggedSql tagged = session.tagStatements((String) arguments[0], null);
@@ -155,6 +158,13 @@ public final class FencedConnection extends JdbcProxy<Connection> {
       default -> {}
     }
     return callDelegate(method, arguments);
+  }
+
+  private @Nullable Object filterCatalog(Method method, @Nullable Object result)
+      throws SQLException {
+    return result instanceof ResultSet columns && method.getName().equals("getColumns")
+        ? session.filterCatalogColumns(columns)
+        : result;
   }
 
   private void checkNotSuspended(Method method) throws SQLException {

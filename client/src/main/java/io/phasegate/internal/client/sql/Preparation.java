@@ -60,6 +60,10 @@ final class Preparation {
                 && Arrays.asList(names).equals(List.of("*"))));
   }
 
+  TaggedSql getTaggedSql() {
+    return tagged;
+  }
+
   Set<Property> getProperties() {
     return tagged.properties();
   }

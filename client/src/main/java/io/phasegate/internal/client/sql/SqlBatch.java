@@ -6,9 +6,7 @@ import io.phasegate.core.store.SqlSession.TaggedSql;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 
 /** The batch of a statement that is not prepared. Its strings are tagged before the first runs. */
 final class SqlBatch {
@@ -16,7 +14,7 @@ final class SqlBatch {
 
   private final SqlSession session;
   private final List<String> sqlStrings = new ArrayList<>();
-  private final Set<Property> properties = EnumSet.noneOf(Property.class);
+  private final List<TaggedSql> statements = new ArrayList<>();
 
   /** During a column change, the strings that can change what a later one must look like. */
   private final StringBuilder catalogChanges = new StringBuilder();
@@ -47,14 +45,14 @@ final class SqlBatch {
     statement.addBatch(tagged.text());
     firstColumnStamp = sqlStrings.isEmpty() ? tagged.columnStamp() : firstColumnStamp;
     sqlStrings.add(sql);
-    properties.addAll(tagged.properties());
+    statements.add(tagged);
     if (tagged.properties().contains(Property.CHANGES_NAMES)) {
       catalogChanges.append(sql).append("\n;");
     }
   }
 
-  /** Tags the strings again if a column change has begun, and returns their properties. */
-  Set<Property> finishBatch(Statement statement) throws SQLException {
+  /** Tags the strings again if a column change has begun, and returns them. */
+  List<TaggedSql> finishBatch(Statement statement) throws SQLException {
     if (!sqlStrings.isEmpty() && firstColumnStamp != session.getColumnStamp()) {
       List<String> outdated = List.copyOf(sqlStrings);
       statement.clearBatch();
@@ -69,14 +67,14 @@ final class SqlBatch {
         throw e;
       }
     }
-    Set<Property> result = EnumSet.copyOf(properties);
+    List<TaggedSql> result = List.copyOf(statements);
     clear();
     return result;
   }
 
   void clear() {
     sqlStrings.clear();
-    properties.clear();
+    statements.clear();
     catalogChanges.setLength(0);
   }
 }

@@ -38,7 +38,6 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         direction text[];
         current_default text;
         default_value text;
-        call_stack text;
         has_written_value boolean;
         is_moved boolean := false;
         is_consistent boolean;

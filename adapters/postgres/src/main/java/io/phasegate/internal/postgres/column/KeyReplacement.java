@@ -39,24 +39,6 @@ record KeyReplacement(List<Column> columns, List<ForeignKey> unvalidatedKeys) {
       """;
 
   /**
-   * If a migration has given both columns the same default, the successor draws last, so currval
-   * returns its value. A call stack of several lines is that of an INSERT in a function, whose
-   * column list the client's statement does not show.
-   */
-  private static final String TWO_DEFAULTS_TEMPLATE =
-      """
-      IF writer_version < %4$d AND NEW.%1$s::text <> NEW.%2$s::text COLLATE "C" THEN
-        GET DIAGNOSTICS call_stack = PG_CONTEXT;
-        IF strpos(call_stack, chr(10)) = 0
-            AND phasegate.get_column_default(TG_RELID, %5$s) = phasegate.get_column_default(TG_RELID, %6$s)
-            AND phasegate.has_volatile_default_value(TG_RELID, %5$s)
-            AND phasegate.has_volatile_default_value(TG_RELID, %6$s) THEN
-          NEW.%1$s := NEW.%2$s;
-        END IF;
-      END IF;
-      """;
-
-  /**
    * @param volatileDefault empty if it has none. During the change, the trigger evaluates it in
    *     place of the server, so that an INSERT of either version draws at most one value.
    */
@@ -105,7 +87,7 @@ record KeyReplacement(List<Column> columns, List<ForeignKey> unvalidatedKeys) {
     if (column.identity()) {
       return IDENTITY_TEMPLATE;
     }
-    return (column.volatileDefault().isEmpty() ? "" : DEFAULT_TEMPLATE) + TWO_DEFAULTS_TEMPLATE;
+    return column.volatileDefault().isEmpty() ? "" : DEFAULT_TEMPLATE;
   }
 
   List<String> listDefaultRemovals(TableName table) {

@@ -197,6 +197,8 @@ public final class Pipeline {
             Sql.join(";", Stream.concat(preamble.stream(), statements.stream())),
             Sql.of(boundaries.commit()));
     try (PreparedStatement prepared = connection.prepareStatement(transaction.text())) {
+      // With an application's defaultRowFetchSize, a query would stop after that many rows.
+      prepared.setFetchSize(0);
       transaction.bindParameters(prepared);
       prepared.execute();
       SqlErrors.checkReplicated(prepared.getWarnings());

@@ -6,8 +6,10 @@ import io.phasegate.internal.postgres.statement.SqlLexer.LexedStatement;
 import io.phasegate.internal.postgres.statement.SqlLexer.Token;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,6 +26,23 @@ record CodeBlocks(boolean standardConformingStrings, Adapter adapter) {
    */
   record Context(Map<String, Name> variableTypes, List<QueryTree> statements, boolean isComplete) {
     static final Context TOP_LEVEL = new Context(Map.of(), List.of(), true);
+
+    /** Returns the variables of type record, also the implicit one of a loop over a cursor. */
+    Set<String> listRecordNames() {
+      Set<String> names = new HashSet<>();
+      for (QueryTree tree : statements) {
+        for (int index = 0; index < tree.tokens().size(); index++) {
+          boolean isCursorLoop =
+              tree.getText(index - 1).equals("FOR")
+                  && tree.getText(index + 1).equals("IN")
+                  && tree.getText(index + 3).matches("LOOP|[(]");
+          if (tree.isName(index) && (isCursorLoop || tree.getText(index + 1).equals("RECORD"))) {
+            names.add(tree.readName(index));
+          }
+        }
+      }
+      return names;
+    }
   }
 
   /** Returns the text for a statement, which can begin with keywords of PL/pgSQL. */

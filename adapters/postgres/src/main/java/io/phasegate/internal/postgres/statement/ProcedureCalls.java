@@ -2,6 +2,7 @@ package io.phasegate.internal.postgres.statement;
 
 import io.phasegate.core.store.SqlSession.Property;
 import io.phasegate.core.store.SqlSession.TaggedSql;
+import io.phasegate.internal.postgres.jdbc.SessionQueries;
 import io.phasegate.internal.postgres.jdbc.SqlNames;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -35,7 +36,8 @@ public final class ProcedureCalls {
     }
     // Unlike a statement, this begins no transaction.
     try (ResultSet row =
-        connection.execSQLQuery(
+        SessionQueries.executeQuery(
+            connection,
             """
             SELECT 1 FROM pg_proc WHERE proname IN (%1$s::name, lower(%1$s)::name) AND prokind = 'p'
               AND prosrc ~* '[[:<:]]((alter|drop|create|unique)[[:space:]]+(table|index)|cluster|reindex|call)[[:>:]]'

@@ -8,12 +8,14 @@ import java.util.stream.Collectors;
 /**
  * A table, a view or the result of a function, as one build sees it.
  *
+ * @param format that of the changing table whose columns it has, or empty
  * @param columns in the order of the catalog
  * @param hiddenNames the columns of other versions of the changing table, which may not exist yet
  * @param replacedNames the hidden columns that a change drops while it adds others
  */
 record Relation(
     Kind kind,
+    String format,
     List<String> columns,
     Set<String> generatedNames,
     Set<String> hiddenNames,
@@ -33,16 +35,16 @@ record Relation(
   }
 
   static Relation createUnrelated(List<String> columns) {
-    return new Relation(Kind.UNRELATED, columns, Set.of(), Set.of(), Set.of());
+    return new Relation(Kind.UNRELATED, "", columns, Set.of(), Set.of(), Set.of());
   }
 
   Relation withKind(Kind newKind) {
-    return new Relation(newKind, columns, generatedNames, hiddenNames, replacedNames);
+    return new Relation(newKind, format, columns, generatedNames, hiddenNames, replacedNames);
   }
 
   /** No contract shifts the positions of a copy, so it has no replaced column. */
   Relation createOwnCopy(List<String> copyColumns) {
-    return new Relation(Kind.OWN_COPY, copyColumns, Set.of(), hiddenNames, Set.of());
+    return new Relation(Kind.OWN_COPY, format, copyColumns, Set.of(), hiddenNames, Set.of());
   }
 
   boolean hidesColumns() {

@@ -4,6 +4,7 @@ import static io.phasegate.internal.postgres.jdbc.SqlNames.quoteLiteral;
 
 import io.phasegate.core.store.SqlSession.TaggedSql;
 import io.phasegate.internal.postgres.jdbc.ResultColumns;
+import io.phasegate.internal.postgres.jdbc.SessionQueries;
 import io.phasegate.internal.postgres.jdbc.SqlNames;
 import io.phasegate.internal.postgres.statement.TableReferences.Reference;
 import io.phasegate.internal.spi.SqlTableRules;
@@ -63,7 +64,12 @@ final class RelationCache {
         ELSE EXISTS (SELECT FROM pg_attribute, changing WHERE attrelid = c.oid AND atttypid = ANY (row_types))
           OR is_changing IS NOT TRUE AND EXISTS (SELECT FROM changing JOIN pg_trigger ON tgrelid = changing.oid JOIN pg_proc p ON p.oid = tgfoid
             WHERE pronamespace <> to_regnamespace('phasegate') AND prosrc ~* '[[:<:]](new|old)([.][*])?[[:space:]]*([),]|::)'
-              AND lower(name) = ANY (regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+'))) END
+              AND lower(name) = ANY (regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+'))) END,
+        relkind = 'v' AND EXISTS (WITH RECURSIVE views(id) AS (SELECT c.oid UNION
+            SELECT refobjid FROM views JOIN pg_rewrite r ON ev_class = id
+              JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass)
+          SELECT FROM views JOIN pg_rewrite ON ev_class = id, changing
+          WHERE strpos(ev_action::text, ':varattno 0 :vartype ' || changing.reltype || ' ') > 0)
       FROM (VALUES %s) names(ordinal, schema_name, name, quoted_name, is_function)
         LEFT JOIN pg_class c ON c.oid = CASE WHEN NOT is_function THEN to_regclass(quoted_name)::oid ELSE
           (SELECT min(changing.oid) FROM changing JOIN pg_proc ON prorettype = reltype JOIN pg_namespace n ON n.oid = pronamespace
@@ -92,6 +98,8 @@ final class RelationCache {
    * @param dependsOnSearchPath whether a changing table shares the name with another relation
    * @param hasFullRows whether it is a function that names a changing table or its row type, or a
    *     relation that has a column of that type or to which the table's trigger writes whole rows
+   * @param readsWholeRow whether it is a view that reads a whole row of a changing table, possibly
+   *     through other views
    */
   record Entry(
       List<String> columns,
@@ -99,6 +107,7 @@ final class RelationCache {
       Optional<Origin> origin,
       boolean dependsOnSearchPath,
       boolean hasFullRows,
+      boolean readsWholeRow,
       long expiryNanos) {}
 
   /** {@code version} is that of the build, unless phasegate.versions names another. */
@@ -176,7 +185,8 @@ final class RelationCache {
     Map<Name, Entry> result = new HashMap<>();
     long nowNanos = clock.getAsLong();
     try (ResultSet row =
-        connection.execSQLQuery(
+        SessionQueries.executeQuery(
+            connection,
             QUERY.formatted(formatVersionRows(changingVersions), formatNameRows(names)))) {
       while (row.next()) {
         Optional<Origin> origin =
@@ -197,6 +207,7 @@ final class RelationCache {
                 origin,
                 row.getBoolean(10),
                 row.getBoolean(11),
+                row.getBoolean(12),
                 nowNanos + lease.toNanos());
         Name name = names.get(row.getInt(1));
         result.put(name, entry);

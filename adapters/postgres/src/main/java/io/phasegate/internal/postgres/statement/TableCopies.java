@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Remembers how this process has created a table with the columns of a changing one. The catalog
@@ -35,14 +34,13 @@ final class TableCopies {
     ownCopies.computeIfPresent(name, (unused, copy) -> copy.createOwnCopy(List.of()));
   }
 
-  /** Returns the columns to hide in the relation {@code name}, which has {@code columns}. */
-  synchronized Set<String> getHiddenNames(Name name, List<String> columns) {
-    Relation copy = ownCopies.get(name.name());
-    return copy != null
-            && Collections.indexOfSubList(columns, copy.columns()) >= 0
-            && !Collections.disjoint(columns, copy.hiddenNames())
-        ? copy.hiddenNames()
-        : Set.of();
+  /** Returns the copy that the relation {@code name} is, if it still has hidden columns. */
+  synchronized Optional<Relation> findOwnCopy(Name name, List<String> columns) {
+    return Optional.ofNullable(ownCopies.get(name.name()))
+        .filter(
+            copy ->
+                Collections.indexOfSubList(columns, copy.columns()) >= 0
+                    && !Collections.disjoint(columns, copy.hiddenNames()));
   }
 
   synchronized Optional<Relation> findCopy(Name name) {

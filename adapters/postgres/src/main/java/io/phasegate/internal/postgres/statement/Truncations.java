@@ -1,5 +1,6 @@
 package io.phasegate.internal.postgres.statement;
 
+import io.phasegate.internal.postgres.jdbc.SessionQueries;
 import io.phasegate.internal.postgres.jdbc.SqlNames;
 import io.phasegate.internal.postgres.statement.TableReferences.Reference;
 import java.sql.ResultSet;
@@ -55,7 +56,8 @@ final class Truncations {
       return;
     }
     try (ResultSet row =
-        probe.connection.execSQLQuery(
+        SessionQueries.executeQuery(
+            probe.connection,
             """
             SELECT relname FROM unnest(ARRAY[%s]) name JOIN pg_class c ON c.oid = to_regclass(name)
               JOIN pg_trigger ON tgrelid = pg_partition_root(c.oid) AND tgname = 'phasegate_fence'

@@ -1,5 +1,6 @@
 package io.phasegate.internal.postgres.statement;
 
+import io.phasegate.internal.postgres.jdbc.SessionQueries;
 import io.phasegate.internal.postgres.jdbc.SqlNames;
 import io.phasegate.internal.postgres.statement.TableReferences.Reference;
 import io.phasegate.internal.spi.SqlTableRules;
@@ -91,7 +92,8 @@ public final class UndeclaredTables {
       throws SQLException {
     List<Name> result = new ArrayList<>();
     try (ResultSet row =
-        connection.execSQLQuery(
+        SessionQueries.executeQuery(
+            connection,
             """
             WITH RECURSIVE tree(id) AS (
               SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = %s AND relname = %s
