@@ -19,18 +19,42 @@ final class RowCache<T> extends FormatCache {
   @Override
   @Nullable Object readValue(Object key) {
     String rowKey = formatKey(key);
-    MissScopes.removeMiss(this);
-    if (PersistenceContexts.hasLoadedEntities()) {
-      return PersistenceContexts.hasUnflushedChanges()
-          ? null
-          : rows.getIfPresent(rowKey).orElse(null);
+    Miss<T> earlier = removeMiss(rowKey);
+    if (PersistenceContexts.hasLoadedEntities() || MyBatisSessions.hasOpenSession()) {
+      return readWithoutFill(rowKey);
     }
     SqlCache.Lookup<T> lookup = rows.lookUp(rowKey);
     if (lookup.value().isEmpty()) {
+      // The caller can have read the row since the earlier miss, whose token a commit revokes.
       MissScopes.recordMiss(
-          this, new Miss<>(rowKey, lookup.filler()), () -> rows.startLoad(rowKey, lookup));
+          this,
+          earlier == null ? new Miss<>(rowKey, lookup.filler()) : earlier,
+          () -> rows.startLoad(rowKey, lookup));
     }
     return lookup.value().orElse(null);
+  }
+
+  private @Nullable T readWithoutFill(String rowKey) {
+    return hasUnsentWrites() ? null : rows.getIfPresent(rowKey).orElse(null);
+  }
+
+  private static boolean hasUnsentWrites() {
+    return PersistenceContexts.hasUnflushedChanges() || MyBatisSessions.hasBatchSession();
+  }
+
+  /** Forgets the caller's latest miss, and returns it if it was one of {@code rowKey}. */
+  @SuppressWarnings("unchecked") // Only this cache records it.
+  private @Nullable Miss<T> removeMiss(String rowKey) {
+    Miss<T> miss = (Miss<T>) MissScopes.removeMiss(this);
+    return miss != null && miss.key().equals(rowKey) ? miss : null;
+  }
+
+  /** The inherited method would take a fill token after the caller has read {@code value}. */
+  @Override
+  public @Nullable ValueWrapper putIfAbsent(Object key, @Nullable Object value) {
+    ValueWrapper existing = toValueWrapper(readWithoutFill(formatKey(key)));
+    put(key, existing == null ? value : null);
+    return existing;
   }
 
   /** Ignores a value that follows no miss, because a commit may already have replaced it. */

@@ -56,6 +56,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.sql.DataSource;
+import org.apache.ibatis.annotations.Select;
+import org.apache.ibatis.mapping.Environment;
+import org.apache.ibatis.session.Configuration;
+import org.apache.ibatis.session.defaults.DefaultSqlSessionFactory;
 import org.hibernate.action.spi.AfterTransactionCompletionProcess;
 import org.hibernate.action.spi.BeforeTransactionCompletionProcess;
 import org.hibernate.annotations.CacheConcurrencyStrategy;
@@ -68,6 +72,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mybatis.spring.SqlSessionTemplate;
+import org.mybatis.spring.transaction.SpringManagedTransactionFactory;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.SpringBootConfiguration;
@@ -808,6 +814,69 @@ class StarterTest {
     for (int index = 0; index < keys.size(); index++) {
       assertThat(cache.get(keys.get(index), Title.class)).isEqualTo(new Title("" + index));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"putIfAbsent", "putIfAbsentWithoutMiss", "putAfterSecondMiss"})
+  void cachesNoValueThatWasReadBeforeToken(String calls) {
+    Cache cache = context.getBean(CacheManager.class).getCache("titles");
+    waitUntilCached(addBook(calls + " first"));
+    long id = addBook(calls);
+    if (!calls.endsWith("WithoutMiss")) {
+      assertThat(cache.get(id)).isNull();
+    }
+    renameOnOtherThread(id, calls + " renamed");
+
+    if (calls.endsWith("SecondMiss")) {
+      assertThat(cache.get(id)).isNull();
+      cache.put(id, new Title(calls));
+    } else {
+      assertThat(cache.putIfAbsent(id, new Title(calls))).isNull();
+    }
+
+    assertThat(getTitle(id)).isEqualTo(calls + " renamed");
+  }
+
+  @Test
+  void fillsEarlierMissInPutIfAbsent() {
+    Cache cache = context.getBean(CacheManager.class).getCache("titles");
+    long id = addBook("absent");
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cache.get(id) != null || cache.putIfAbsent(id, new Title("absent")) != null);
+
+    assertThat(cache.putIfAbsent(id, new Title("other")).get()).isEqualTo(new Title("absent"));
+  }
+
+  interface BookMapper {
+    @Select("SELECT title FROM books WHERE id = #{id}")
+    String getTitle(long id);
+  }
+
+  @Test
+  void cachesNoValueThatMyBatisSessionHasKept() {
+    DataSource dataSource = context.getBean(DataSource.class);
+    Configuration configuration =
+        new Configuration(
+            new Environment("test", new SpringManagedTransactionFactory(), dataSource));
+    configuration.addMapper(BookMapper.class);
+    BookMapper mapper =
+        new SqlSessionTemplate(new DefaultSqlSessionFactory(configuration))
+            .getMapper(BookMapper.class);
+    long firstId = addBook("mapped first");
+    waitUntilCached(library, firstId, () -> new Title(mapper.getTitle(firstId)));
+    long id = addBook("mapped");
+
+    new TransactionTemplate(new JdbcTransactionManager(dataSource))
+        .executeWithoutResult(
+            status -> {
+              mapper.getTitle(id);
+              renameOnOtherThread(id, "mapped again");
+              library.loadTitle(id, () -> new Title(mapper.getTitle(id)));
+            });
+
+    assertThat(getTitle(id)).isEqualTo("mapped again");
   }
 
   @Test
