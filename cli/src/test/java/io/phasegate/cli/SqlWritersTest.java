@@ -13,8 +13,8 @@ import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.format.SqlTable;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.node.http.AdminJson;
-import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.postgres.column.ColumnReadiness;
+import io.phasegate.internal.protocol.ClusterVersions;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.GetRowRequest;
 import java.io.IOException;
@@ -435,6 +435,23 @@ class SqlWritersTest {
     assertThat(runSql("--file=" + script, "--json").expectExitCode(ExitCode.SUCCESS).output())
         .contains("\"rows\":[[\"new?\",null]]");
     assertThat(getTitle()).contains("new?");
+  }
+
+  @Test
+  void cachesNoRowOfTableThatSubscriptionFills() throws Exception {
+    // This registers the table as REFRESH PUBLICATION does, which would need a publisher.
+    cluster.executeSql(
+        """
+        CREATE SUBSCRIPTION copies CONNECTION '' PUBLICATION source WITH (connect = false, slot_name = NONE);
+        INSERT INTO pg_subscription_rel SELECT oid, 'products'::regclass, 'r', NULL FROM pg_subscription
+        """);
+
+    waitUntil(() -> cache.getIfPresent("1").isEmpty());
+
+    for (int readCount = 0; readCount < 100; readCount++) {
+      assertThat(getTitle()).contains("old");
+      assertThat(cache.getIfPresent("1")).isEmpty();
+    }
   }
 
   @Test

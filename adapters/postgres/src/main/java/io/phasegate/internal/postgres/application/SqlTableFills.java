@@ -4,6 +4,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.postgres.jdbc.Sql;
 import io.phasegate.internal.postgres.store.FencedSession;
 import io.phasegate.internal.postgres.table.KeyColumns;
+import io.phasegate.internal.postgres.table.Subscriptions;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.GetRowRequest;
@@ -22,6 +23,7 @@ public final class SqlTableFills {
    * which is how a reader overrules a cache replica that missed the invalidation.
    *
    * <p>A partitioned table is not cached, because no trigger sees the rows of a detached partition.
+   * Neither is one that a subscription fills.
    */
   public static GetRowResponse prepareFill(FencedSession session, GetRowRequest request)
       throws SQLException {
@@ -46,10 +48,12 @@ public final class SqlTableFills {
                     """
             SELECT pg_snapshot_xmax(snapshot)::text::bigint - (SELECT count(*) FROM pg_snapshot_xip(snapshot)),
               NOT phasegate.is_recorded($2) OR EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)
+                OR EXISTS $3
             FROM pg_current_snapshot() snapshot
             """,
                     tableId,
-                    request.getFormat()),
+                    request.getFormat(),
+                    Subscriptions.selectIds(tableId)),
                 row ->
                     GetRowResponse.newBuilder()
                         .setRevision(

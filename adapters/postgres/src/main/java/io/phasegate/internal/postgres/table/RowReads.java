@@ -31,7 +31,7 @@ public final class RowReads {
       return SqlTableFills.prepareFill(session, request);
     }
     RecordTable table = session.getRowTable(request.getFormat());
-    List<Boolean> enforced = addEnforcementQuery(session, request.getFormat());
+    List<Boolean> cacheable = addCacheabilityQuery(session, request.getFormat());
     Optional<StoredRecord> row = table.findRecord(session.pipeline(), request.getKey());
     if (row.isEmpty()) {
       return GetRowResponse.getDefaultInstance();
@@ -42,21 +42,27 @@ public final class RowReads {
     return GetRowResponse.newBuilder()
         .setRevision(row.get().revision())
         .setEnvelope(envelope)
-        .setUncacheable(!enforced.contains(true))
+        .setUncacheable(!cacheable.contains(true))
         .build();
   }
 
-  /** Enforce raises no fence, so a cached catalog does not show it. */
-  private static List<Boolean> addEnforcementQuery(FencedSession session, String format) {
-    return session.catalog().findDefinition(format).orElseThrow().enforced()
-        ? List.of(true)
-        : session
-            .pipeline()
-            .addQuery(
-                Sql.of(
-                    "SELECT (definition::json ->> 'enforced')::boolean FROM phasegate.formats WHERE format = $1",
-                    format),
-                row -> row.getBoolean(1));
+  /**
+   * Asks whether every write invalidates. Neither enforce nor a subscription raises a fence, so a
+   * cached catalog does not show them.
+   */
+  private static List<Boolean> addCacheabilityQuery(FencedSession session, String format) {
+    Sql definition = Sql.of("FROM phasegate.formats WHERE format = $1", format);
+    return session
+        .pipeline()
+        .addQuery(
+            Sql.of(
+                "SELECT $1 AND NOT EXISTS $2",
+                session.catalog().findDefinition(format).orElseThrow().enforced()
+                    ? Sql.of("true")
+                    : Sql.of("(SELECT (definition::json ->> 'enforced')::boolean $1)", definition),
+                Subscriptions.selectIds(
+                    Sql.of("SELECT phasegate.find_table(definition) $1", definition))),
+            row -> row.getBoolean(1));
   }
 
   /** Lists in key order, in which an update cannot move a row to another page. */

@@ -15,14 +15,28 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the cached tables whose rows may have changed without an invalidation. A table's stamp
- * changes when it is replaced or rewritten, with its primary key and its triggers, and when a name
- * passes to another column.
+ * changes when it is replaced or rewritten, with its primary key, its triggers and its
+ * subscriptions, and when a name passes to another column.
  */
 public final class TableStamps {
   private static final String UPSERT_TEMPLATE =
       "INSERT INTO phasegate.table_stamps $1 ON CONFLICT (format) DO UPDATE SET stamp = excluded.stamp";
 
   private TableStamps() {}
+
+  /**
+   * Returns a query of {@code name} and {@code current_stamp} for each of {@code formats}. The
+   * value under the empty name begins with the table's ID.
+   */
+  private static Sql selectStamps(List<String> formats) {
+    return Sql.of(
+        """
+        SELECT name, computed || jsonb_build_object('', array_to_string((computed ->> '') || ARRAY$2::text[], ' ')) AS current_stamp
+        FROM unnest($1) name, phasegate.compute_table_stamp(name) computed
+        """,
+        Sql.bindTexts(formats),
+        Subscriptions.selectIds(Sql.of("nullif(split_part(computed ->> '', ' ', 1), '')")));
+  }
 
   /** Returns the current stamp of each of {@code formats} whose stored one differs or is absent. */
   static Map<String, String> findAlteredTables(Pipeline pipeline, List<String> formats)
@@ -33,19 +47,19 @@ public final class TableStamps {
         Sql.of(
             """
             UPDATE phasegate.table_stamps SET stamp = current_stamp || stamp
-            FROM unnest($1) name, phasegate.compute_table_stamp(name) current_stamp
+            FROM ($1) stamps
             WHERE format = name AND stamp <> current_stamp || stamp
             """,
-            Sql.bindTexts(formats)));
+            selectStamps(formats)));
     pipeline
         .commitQuery(
             Sql.of(
                 """
-                SELECT name, current_stamp FROM unnest($1) name, phasegate.compute_table_stamp(name) current_stamp
+                SELECT name, current_stamp FROM ($1) stamps
                 WHERE NOT EXISTS (SELECT FROM phasegate.table_stamps
                   WHERE format = name AND phasegate.are_stamps_compatible(stamp, current_stamp))
                 """,
-                Sql.bindTexts(formats)),
+                selectStamps(formats)),
             row -> Map.entry(row.getString(1), row.getString(2)))
         .forEach(row -> stamps.put(row.getKey(), row.getValue()));
     return stamps;
@@ -53,10 +67,7 @@ public final class TableStamps {
 
   /** Returns the current stamp of each cached table. */
   static Map<String, String> computeStamps(Pipeline pipeline) throws SQLException {
-    Sql query =
-        Sql.of(
-            "SELECT name, phasegate.compute_table_stamp(name) FROM unnest($1) name",
-            Sql.bindTexts(listBoundFormats(Catalog.load(pipeline, StoreKind.TABLE).getFence())));
+    Sql query = selectStamps(listBoundFormats(Catalog.load(pipeline, StoreKind.TABLE).getFence()));
     return pipeline
         .commitQuery(query, row -> Map.entry(row.getString(1), row.getString(2)))
         .stream()
@@ -82,12 +93,10 @@ public final class TableStamps {
     pipeline.addStatement(
         Sql.of(
             UPSERT_TEMPLATE,
-            Sql.of(
-                "SELECT name, phasegate.compute_table_stamp(name) FROM unnest($1) name",
-                Sql.bindTexts(
-                    listBoundFormats(nextFence).stream()
-                        .filter(format -> !boundFormats.contains(format))
-                        .toList()))));
+            selectStamps(
+                listBoundFormats(nextFence).stream()
+                    .filter(format -> !boundFormats.contains(format))
+                    .toList())));
   }
 
   /**
@@ -97,13 +106,13 @@ public final class TableStamps {
   public static void addHarmlessAlteration(Pipeline pipeline, String format, Runnable alteration) {
     pipeline.addStatement(
         Sql.of(
-            "DELETE FROM phasegate.table_stamps WHERE format = $1 AND NOT phasegate.are_stamps_compatible(stamp, phasegate.compute_table_stamp($1))",
-            format));
+            "DELETE FROM phasegate.table_stamps USING ($1) stamps WHERE format = name AND NOT phasegate.are_stamps_compatible(stamp, current_stamp)",
+            selectStamps(List.of(format))));
     alteration.run();
     pipeline.addStatement(
         Sql.of(
-            "UPDATE phasegate.table_stamps SET stamp = stamp || phasegate.compute_table_stamp($1) WHERE format = $1",
-            format));
+            "UPDATE phasegate.table_stamps SET stamp = stamp || current_stamp FROM ($1) stamps WHERE format = name",
+            selectStamps(List.of(format))));
   }
 
   private static List<String> listBoundFormats(FleetState fence) {
