@@ -264,11 +264,14 @@ class SqlTableChangeTest {
         cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
       }
       String firstService = waitForStatus("(reports|job)(?= uses without declaring it)");
-      cluster.nodes.runSuccessfully("resume products");
+      assertThat(
+              cluster.nodes.runCommand("resume products").expectExitCode(ExitCode.REFUSED).errors())
+          .contains("service=" + firstService, "--accept-data-loss");
+      cluster.nodes.runSuccessfully("resume products --accept-data-loss");
       waitForStatus(
           (firstService.equals("job") ? "reports" : "job") + " uses without declaring it");
       waitForColumns("id", "title", "price", "name");
-      cluster.nodes.runSuccessfully("resume products");
+      cluster.nodes.runSuccessfully("resume products --accept-data-loss");
       waitForColumns("id", "price", "name");
     }
   }
@@ -288,10 +291,10 @@ class SqlTableChangeTest {
     cluster.nodes.stopNode(waitForStatus("coordinator-\\d"));
     waitForStatus(firstService + " uses without declaring it");
 
-    cluster.nodes.runSuccessfully("resume products");
+    cluster.nodes.runSuccessfully("resume products --accept-data-loss");
 
     assertThat(waitForStatus(secondPause + "|STABLE")).isEqualTo(secondPause);
-    cluster.nodes.runSuccessfully("resume products");
+    cluster.nodes.runSuccessfully("resume products --accept-data-loss");
     waitForColumns("id", "price", "name");
   }
 
