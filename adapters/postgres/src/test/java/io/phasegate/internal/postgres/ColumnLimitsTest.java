@@ -114,4 +114,45 @@ class ColumnLimitsTest extends SqlTableFixture {
       assertThat(executeSql("SET lock_timeout = 100; UPDATE items SET id = 1")).isEmpty();
     }
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "an ORM sends the same statements for an entity that it keeps",
+      withExceptions = AssertionError.class)
+  void givesNoHiddenValueToOtherEntityThatReusesKey() throws Exception {
+    applyChange(columns -> columns.addColumn("note", "text", "'none'"));
+    executeAs(2, "UPDATE items SET note = 'private'");
+    executeSql(
+        tagStatement(1, "DELETE FROM items;")
+            + tagStatement(1, "INSERT INTO items VALUES (1, 'other entity')"));
+    assertThat(executeSql("SELECT note FROM items")).containsExactly("none");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the wrapper does not send the SQL of a function, and plan has not seen this one",
+      withExceptions = AssertionError.class)
+  void hidesColumnInFunctionThatIsCreatedDuringChange() throws Exception {
+    applyChange(columns -> columns.addColumn("note", "text", "'none'"));
+    executeSql(
+        "CREATE FUNCTION format_item() RETURNS text LANGUAGE sql AS 'SELECT i::text FROM items i'");
+    assertThat(executeAs(1, "SELECT format_item()")).containsExactly("(1,a)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the trigger cannot count the columns of an asterisk",
+      withExceptions = AssertionError.class)
+  void refusesShiftedAsteriskInFunctionThatIsCreatedDuringChange() throws Exception {
+    executeSql("ALTER TABLE items ADD brand text, ADD color text");
+    applyChange(columns -> columns.dropColumnAcceptingLoss("title", "'none'"));
+    executeSql(
+        """
+        CREATE TABLE source AS SELECT 2 id, NULL brand, 'red' color;
+        CREATE FUNCTION import_items() RETURNS void LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO items SELECT * FROM source; END'
+        """);
+    assertThatThrownBy(() -> executeAs(2, "SELECT import_items()"))
+        .hasMessageContaining("needs a column list");
+  }
 }
