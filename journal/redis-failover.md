@@ -34,6 +34,7 @@ existing check of its owner is the check of the grant.
 
 `PrimaryGrantModel` has the first four, cache-only values and counts. It has a counterexample for each of 16 removed rules, and none with all of them, for four steps and two faults.
 **It was written after the code,** from the same reasoning, and found nothing new. It omits recoveries and resent writes, and assumes the proof of a handover.
+[A later fix](bugs/large-commit-delays-vacancy.md) separated the refusal of renewals from the wait for running commits, and added a 17th rule.
 
 ## Where the 3 s go
 

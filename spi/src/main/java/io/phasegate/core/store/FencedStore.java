@@ -93,6 +93,15 @@ public interface FencedStore extends AutoCloseable {
   CompletableFuture<Empty> raiseFence(RaiseFenceRequest request);
 
   /**
+   * Returns 0, or the epoch of a {@link #raiseFence} call on this object after which every shard
+   * durably refuses the {@link #checkFence} of lower epochs. That call may still wait for
+   * operations in flight. Only a table or queue whose fence can wait for long needs it.
+   */
+  default long getEnforcedEpoch() {
+    return 0;
+  }
+
+  /**
    * Announces calls of {@link #checkFence}, which must then pass while the application's work,
    * which waits for them, holds all other resources of this store. Does not block.
    */

@@ -163,7 +163,9 @@ class CommitOutcomeTest extends TableFixture {
       Pipeline pipeline =
           Pipeline.createUnchecked(coordinator)
               .withPreamble(Sql.of("SET LOCAL synchronous_commit = local"));
-      assertThatThrownBy(() -> new EpochFence(StoreKind.TABLE).raiseMinimumEpoch(pipeline, 2))
+      EpochFence fence = new EpochFence(StoreKind.TABLE);
+      fence.raiseMinimumEpoch(pipeline, 2);
+      assertThatThrownBy(() -> fence.drainEarlierEpochs(pipeline, 2))
           .hasMessageContaining("lock timeout");
 
       setStandbyNames("");

@@ -64,6 +64,9 @@ final class ControlOnlyStore extends StubStore {
   /** What the response to each fence waits for. */
   CompletableFuture<?> fenceDelay = CompletableFuture.allOf();
 
+  /** Whether {@link #getEnforcedEpoch} reports a fence whose response waits. */
+  boolean reportsEnforcedEpoch;
+
   /** What the response to each poll of the recovery state waits for. */
   CompletableFuture<?> recoveryStateDelay = CompletableFuture.allOf();
 
@@ -103,6 +106,13 @@ final class ControlOnlyStore extends StubStore {
     return updateShard(
             request.getShard(), control -> FenceRules.raiseFence(control, request.getState()))
         .thenCombine(fenceDelay, (control, unused) -> Empty.getDefaultInstance());
+  }
+
+  @Override
+  public long getEnforcedEpoch() {
+    return reportsEnforcedEpoch
+        ? shards.stream().mapToLong(control -> control.getFence().getEpoch()).min().orElseThrow()
+        : 0;
   }
 
   @Override

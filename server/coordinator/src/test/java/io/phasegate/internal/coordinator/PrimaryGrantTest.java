@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator's grants, and a client that learns of them only from the table's fence. */
 class PrimaryGrantTest extends FleetFixture {
@@ -139,6 +140,7 @@ class PrimaryGrantTest extends FleetFixture {
   void installsGrantOnlyOnceEveryShardHasIt() {
     primaries.resumption = new CompletableFuture<>();
     waitForMode(Mode.VACANT);
+    simulation.runFor(LONG_WAIT);
     table.unavailableShards.add(3);
     primaries.resumption.complete(null);
     PrimaryGrant grant = waitForMode(Mode.ACTIVE);
@@ -149,6 +151,51 @@ class PrimaryGrantTest extends FleetFixture {
 
     simulation.runUntil(() -> primaries.installedGrantEpoch == grant.getGrantEpoch(), LONG_WAIT);
     assertThat(grant.getKeptGrantEpoch()).isZero();
+  }
+
+  @Test
+  void vacatesDuringLargeCommitAndGrantsAfterIt() {
+    CompletableFuture<Void> commit = startLargeCommit();
+    primaries.topology = new Topology(SUCCESSOR, List.of());
+    long startNanos = simulation.getNowNanos();
+
+    waitForMode(Mode.VACANT);
+
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isBetween(PrimaryLease.EXPIRY_WAIT, Duration.ofSeconds(3));
+    simulation.runFor(LONG_WAIT);
+    assertThat(getGrant().getMode()).isEqualTo(Mode.VACANT);
+    commit.complete(null);
+    PrimaryGrant grant = waitForMode(Mode.ACTIVE);
+    simulation.runUntil(() -> primaries.installedGrantEpoch == grant.getGrantEpoch(), LONG_WAIT);
+  }
+
+  @Test
+  void installsNoGrantDuringLargeCommitThatBeganInVacancy() {
+    assertThat(grantDuringLargeCommit().getGrantEpoch()).isGreaterThan(firstGrant.getGrantEpoch());
+    handOverPrimary();
+
+    assertThat(primaries.installedGrantEpoch).isEqualTo(firstGrant.getGrantEpoch());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the commit's writer may skip its invalidation, so no entry can be stored before it",
+      withExceptions = AssertionError.class)
+  void acceptsCacheOnlySetsDuringLargeCommit() {
+    long grantEpoch = grantDuringLargeCommit().getGrantEpoch();
+
+    assertThat(primaries.installedGrantEpoch).isEqualTo(grantEpoch);
+  }
+
+  @Test
+  void installsHandoverDuringLargeCommit() {
+    startLargeCommit();
+
+    handOverPrimary();
+
+    assertThat(getGrant().getKeptGrantEpoch()).isEqualTo(firstGrant.getGrantEpoch());
+    assertThat(primaries.installedGrantEpoch).isEqualTo(getGrant().getGrantEpoch());
   }
 
   @ParameterizedTest
@@ -211,6 +258,32 @@ class PrimaryGrantTest extends FleetFixture {
 
     assertThat(PrimaryLease.getGrant(simulation.awaitResult(lease.confirmState()), 0))
         .isEqualTo(grant);
+  }
+
+  /** Each later fence refuses renewals at once, and is answered when the result completes. */
+  private CompletableFuture<Void> startLargeCommit() {
+    CompletableFuture<Void> commit = new CompletableFuture<>();
+    table.fenceDelay = commit;
+    table.reportsEnforcedEpoch = true;
+    return commit;
+  }
+
+  private PrimaryGrant grantDuringLargeCommit() {
+    primaries.resumption = new CompletableFuture<>();
+    waitForMode(Mode.VACANT);
+    simulation.runFor(LONG_WAIT);
+    startLargeCommit();
+    primaries.resumption.complete(null);
+    simulation.runFor(LONG_WAIT);
+    return getGrant();
+  }
+
+  private void handOverPrimary() {
+    primaries.topology =
+        new Topology(
+            SUCCESSOR, List.of(new ServerStatus("a:6379", "run-a", false, "term-2", "term-1")));
+    waitForStatus(status -> getGrant(status).getRunId().equals(SUCCESSOR.runId()));
+    simulation.runFor(LONG_WAIT);
   }
 
   private CompletableFuture<?> checkFence(CheckFenceRequest request) {

@@ -1,14 +1,17 @@
 package io.phasegate.internal.postgres.store;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.postgres.jdbc.Pipeline;
 import io.phasegate.internal.postgres.jdbc.Sql;
+import io.phasegate.internal.postgres.jdbc.SqlErrors;
 import io.phasegate.internal.postgres.schema.Schema;
 import io.phasegate.internal.postgres.table.TableStamps;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.StoreKind;
@@ -16,9 +19,18 @@ import io.phasegate.protocol.UnregisteredProcess;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Applies the transitions of {@link FenceRules} to a store's control row, by compare-and-set. */
-record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
+/**
+ * Applies the transitions of {@link FenceRules} to a store's control row, by compare-and-set.
+ *
+ * @param enforcedEpoch the highest requested fence below which the server durably refuses epochs
+ */
+record ControlOperations(StoreKind kind, SchemaChanges schemaChanges, AtomicLong enforcedEpoch) {
+  ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
+    this(kind, schemaChanges, new AtomicLong());
+  }
+
   /**
    * Stores the state before the server refuses any epoch, so that each refusal can carry it. A
    * repeated call completes an interrupted one.
@@ -45,7 +57,7 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
       catalog = Catalog.load(pipeline, kind);
     }
     if (catalog.drainedFence().getEpoch() < state.getEpoch()) {
-      new EpochFence(kind).raiseMinimumEpoch(pipeline, catalog.getFence().getEpoch());
+      enforceAndDrain(pipeline, catalog.getFence().getEpoch(), state.getEpoch());
       catalog.addRevisionIncrement(pipeline);
       pipeline.addStatement(
           Sql.of(
@@ -58,6 +70,25 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
       pipeline.awaitReplication();
     }
     return Empty.getDefaultInstance();
+  }
+
+  private void enforceAndDrain(Pipeline pipeline, long storedEpoch, long requestedEpoch)
+      throws SQLException {
+    EpochFence fence = new EpochFence(kind);
+    fence.raiseMinimumEpoch(pipeline, storedEpoch);
+    enforcedEpoch.accumulateAndGet(requestedEpoch, Math::max);
+    try {
+      fence.drainEarlierEpochs(pipeline, storedEpoch);
+    } catch (SQLException e) {
+      if (SqlErrors.isLockTimeout(e) && enforcedEpoch.get() > requestedEpoch) {
+        // The repetitions of several fences would occupy all threads of the control calls.
+        throw new PhasegateException(
+            ErrorCode.CONFLICT,
+            "the fence of epoch=%d waits for a transaction, and is superseded by epoch=%d"
+                .formatted(requestedEpoch, enforcedEpoch.get()));
+      }
+      throw e;
+    }
   }
 
   ConfirmProposalResponse confirmProposal(Pipeline pipeline, ConfirmProposalRequest request)

@@ -23,13 +23,7 @@ public record EpochFence(StoreKind kind) {
         kind.name());
   }
 
-  /**
-   * Durably refuses the epochs below {@code epoch}, and returns when none of their transactions is
-   * in progress. After a lock timeout it terminates them and throws, so the caller repeats the
-   * call. It spares a statement that the server is executing, such as the commit of many rows, for
-   * up to five minutes. It spares a commit that waits for a synchronous standby without a limit,
-   * because the termination would show writes that a failover can undo.
-   */
+  /** Durably refuses further transactions of the epochs below {@code epoch}. */
   public void raiseMinimumEpoch(Pipeline pipeline, long epoch) throws SQLException {
     // The update orders concurrent calls, and makes the commit flush the sequence's log record.
     addLogFlush(pipeline);
@@ -43,6 +37,16 @@ public record EpochFence(StoreKind kind) {
       pipeline.addStatement(Sql.of("SELECT phasegate.publish_identity()"));
     }
     pipeline.commit();
+  }
+
+  /**
+   * Follows {@link #raiseMinimumEpoch}, and returns when no transaction below {@code epoch} is in
+   * progress. After a lock timeout it terminates them and throws, so the caller repeats the call.
+   * It spares a statement that the server is executing, such as the commit of many rows, for up to
+   * five minutes. It spares a commit that waits for a synchronous standby without a limit, because
+   * the termination would show writes that a failover can undo.
+   */
+  public void drainEarlierEpochs(Pipeline pipeline, long epoch) throws SQLException {
     Sql staleLocks =
         Sql.of(
             """

@@ -179,6 +179,11 @@ public abstract class PostgresStore implements FencedStore {
   }
 
   @Override
+  public final long getEnforcedEpoch() {
+    return control.enforcedEpoch().get();
+  }
+
+  @Override
   public final void prepareFenceChecks() {
     getConnections().keepCheckConnection();
   }

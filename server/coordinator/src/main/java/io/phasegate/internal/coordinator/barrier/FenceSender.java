@@ -12,6 +12,7 @@ import io.phasegate.internal.spi.PrimaryLease;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.PrimaryGrant;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
@@ -92,6 +93,15 @@ final class FenceSender {
     return leaseStoreEpoch;
   }
 
+  /**
+   * Returns an epoch below which no shard renews a lease, or 0. Unlike {@link #getLeaseStoreEpoch},
+   * it does not wait for the commits in progress.
+   */
+  long getMinRenewableEpoch() {
+    FencedStore store = stores.get(PrimaryLease.selectLeaseStore(stores.keySet()));
+    return Math.max(getLeaseStoreEpoch(), Objects.requireNonNull(store).getEnforcedEpoch());
+  }
+
   /** Returns an unstarted check that every shard of that store serves, and at no later epoch. */
   ShardBroadcast createLeaseStoreCheck() {
     StoreKind kind = PrimaryLease.selectLeaseStore(stores.keySet());
@@ -104,9 +114,14 @@ final class FenceSender {
                     term.getState().getSteps().getCommittedState(), shard)));
   }
 
-  /** Until every shard has a grant, a writer can still skip its invalidation as in the vacancy. */
+  /**
+   * Until every shard has a grant, a writer can still skip its invalidation as in the vacancy. A
+   * writer with the grant before a handover cannot, because the former primary refuses it.
+   */
   private FleetState checkGrantStored(FleetState state, int shard) {
-    long grantEpoch = PrimaryLease.getGrant(state, shard).getGrantEpoch();
+    PrimaryGrant grant = PrimaryLease.getGrant(state, shard);
+    long grantEpoch =
+        grant.getKeptGrantEpoch() > 0 ? grant.getKeptGrantEpoch() : grant.getGrantEpoch();
     if (grantEpoch > 0 && grantEpoch > getLeaseStoreEpoch()) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE, "a shard lacks the fence of grantEpoch=" + grantEpoch);

@@ -131,7 +131,8 @@ final class GrantMonitor {
     term.schedule(TICK_INTERVAL, this::runTick);
     adoptCommittedGrant();
     pollServers(observations);
-    if (grant.getChangeEpoch() > fenceSender.getLeaseStoreEpoch()) {
+    boolean isFenceStored = grant.getChangeEpoch() <= fenceSender.getLeaseStoreEpoch();
+    if (grant.getChangeEpoch() > fenceSender.getMinRenewableEpoch()) {
       // The end of the wait for adoption is otherwise noticed a whole tick of the leader later.
       if (term.getState().getSteps().getFence().getEpoch() < grant.getChangeEpoch()) {
         term.requestEvaluation();
@@ -139,11 +140,15 @@ final class GrantMonitor {
     } else if (grant.getMode() == Mode.SEALED && sealCheck == null) {
       sealCheck = fenceSender.createLeaseStoreCheck();
       sealCheck.start(() -> sealStoredNanos = OptionalLong.of(term.getNowNanos()));
-    } else if (grant.getMode() == Mode.ACTIVE && !observations.hasStartedInstallation) {
+    } else if (grant.getMode() == Mode.ACTIVE
+        && isFenceStored
+        && !observations.hasStartedInstallation) {
       observations.hasStartedInstallation = true;
       fenceSender.restoreCacheFence(group);
     }
-    if (!appending && initialCheck.hasQuorum()) {
+    // A vacancy answers reads and deletes, but a grant that waits for its installation does not.
+    boolean keepsVacancy = grant.getMode() == Mode.VACANT && !isFenceStored;
+    if (!appending && initialCheck.hasQuorum() && !keepsVacancy) {
       new GrantRules(grant, findFailure(), observations.topology, haveLeasesEnded())
           .decideChange()
           .ifPresent(this::appendChange);

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Any client can reach any server at any time, which covers endpoints that move and deposed
  * primaries. There is a client with every epoch that a lease could still cover. Time is one
  * constraint: a lease that began before the coordinator's timer ends before that timer does. A term
- * is a replication ID. Only the replaced value is modelled, as no other can be stale.
+ * is a replication ID. A table fence also excludes the commits in flight, while a shard can refuse
+ * renewals at any earlier time. Only the replaced value is modelled, as no other can be stale.
  */
 final class PrimaryGrantModel extends StateSearch {
   /** What the stored entry is, and what must never be returned. */
@@ -39,6 +40,7 @@ final class PrimaryGrantModel extends StateSearch {
     READ_WITHOUT_LEASE(Subject.ROW),
     TIMER_AFTER_ONE_SHARD(Subject.ROW),
     INSTALL_BEFORE_TABLE_FENCE(Subject.ROW),
+    INSTALL_HANDOVER_BEFORE_KEPT_FENCE(Subject.ROW),
     REUSE_INCARNATION(Subject.ROW),
     SET_WITHOUT_LEASE(Subject.VALUE),
     DELETE_WITHOUT_CONFIRMATION(Subject.VALUE),
@@ -213,19 +215,18 @@ final class PrimaryGrantModel extends StateSearch {
 
   private void listTimerActions() {
     int epoch = state[lastEpoch];
-    int minFence = getMinFence();
     for (int shard = 0; shard < 2; shard++) {
       int fence = fences + shard;
       addAction("raise_table_fence", shard, next -> next[fence] = (byte) epoch);
     }
-    int timerFence = mutation == Mutation.TIMER_AFTER_ONE_SHARD ? state[fences] : minFence;
-    if (state[getGrant(epoch) + MODE] == SEALED && state[timer] == STOPPED && timerFence == epoch) {
+    int minRenewableEpoch = mutation == Mutation.TIMER_AFTER_ONE_SHARD ? state[fences + 1] : epoch;
+    if (state[getGrant(epoch) + MODE] == SEALED && state[timer] == STOPPED) {
       addAction(
           "start_timer",
           -1,
           next -> {
             next[timer] = RUNNING;
-            next[timerEpoch] = (byte) minFence;
+            next[timerEpoch] = (byte) minRenewableEpoch;
           });
     }
     if (state[timer] == RUNNING) {
@@ -296,7 +297,7 @@ final class PrimaryGrantModel extends StateSearch {
     for (int epoch = 1; epoch <= state[lastEpoch]; epoch++) {
       int grant = getGrant(epoch);
       if (state[grant + GRANT_EPOCH] == epoch
-          && (getMinFence() >= epoch || mutation == Mutation.INSTALL_BEFORE_TABLE_FENCE)
+          && getMinFence() >= getRequiredFence(grant)
           && matchesTerm(server, grant)) {
         if (state[server + CONTROL_GRANT] < epoch) {
           addAction("install_grant", index, next -> installGrant(next, server, grant));
@@ -305,6 +306,15 @@ final class PrimaryGrantModel extends StateSearch {
         }
       }
     }
+  }
+
+  private int getRequiredFence(int grant) {
+    if (state[grant + KEPT_GRANT_EPOCH] == 0) {
+      return mutation == Mutation.INSTALL_BEFORE_TABLE_FENCE ? 0 : state[grant + GRANT_EPOCH];
+    }
+    return mutation == Mutation.INSTALL_HANDOVER_BEFORE_KEPT_FENCE
+        ? 0
+        : state[grant + KEPT_GRANT_EPOCH];
   }
 
   private void installGrant(byte[] next, int server, int grant) {
