@@ -26,6 +26,7 @@ import io.phasegate.rpc.Role;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -51,6 +52,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   private final PeerIdentityCheck identityCheck;
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
   private boolean hasReceivedFrame;
+  private boolean isClassified;
   private boolean isBulk;
   private boolean changingEventLoop;
   private volatile Set<Role> roles;
@@ -175,6 +177,9 @@ class Connection extends ByteToMessageDecoder implements Peer {
     try {
       identityCheck.checkPeer();
       RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
+      if (!isClassified && !admitFirstRequest(header, binding.method())) {
+        return;
+      }
       if (binding.method().priority() == Priority.FOREGROUND) {
         LoadShedder.getForCurrentThread().admitRequest(passShare, header.bodyBytes());
       }
@@ -189,6 +194,24 @@ class Connection extends ByteToMessageDecoder implements Peer {
     } catch (PhasegateException e) {
       sendFailure(header, e);
     }
+  }
+
+  /** Without TLS a peer has every role, so only the method shows that it is a node. */
+  private boolean admitFirstRequest(Frame.Header header, RpcMethod<?, ?> method) {
+    isClassified = true;
+    boolean isApplication =
+        hasRole(Role.APPLICATION) && method.allowedRoles().contains(Role.APPLICATION);
+    Optional<PhasegateException> refusal =
+        Optional.ofNullable(channel.parent())
+            .map(listener -> listener.pipeline().get(ConnectionLimiter.class))
+            .flatMap(limiter -> limiter.classifySocket(channel, isApplication));
+    refusal.ifPresent(
+        failure -> {
+          sendFailure(header, failure);
+          writer.flush();
+          closeWithError(failure);
+        });
+    return refusal.isEmpty();
   }
 
   private void invokeHandler(

@@ -58,6 +58,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,8 @@ public final class NettyTransport implements Transport {
   private final @Nullable TlsCredentials credentials;
   private volatile @Nullable LongSupplier writeDelayMillis;
   private volatile LocalIdentity identity;
+  private volatile Supplier<ConnectionLimiter> limiterFactory =
+      () -> ConnectionLimiter.createForProcess(Role.RELAY);
 
   /** Creates a plaintext transport, which can listen only on loopback addresses. */
   public NettyTransport(int threadCount) {
@@ -137,13 +140,20 @@ public final class NettyTransport implements Transport {
   /** Creates a transport with the certificate of {@code role}, if {@code cluster} uses TLS. */
   public static NettyTransport create(ClusterConfig cluster, Role role, int threadCount) {
     Path tlsDirectory = cluster.tlsDirectory();
-    return new NettyTransport(
-        threadCount,
-        tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
-        createSelectStrategies(cluster, role),
-        role == Role.APPLICATION ? cluster.listQuorumGroups() : List.of(),
-        LocalIdentity.fromConfig(cluster),
-        /* opensBulkConnections= */ true);
+    NettyTransport transport =
+        new NettyTransport(
+            threadCount,
+            tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
+            createSelectStrategies(cluster, role),
+            role == Role.APPLICATION ? cluster.listQuorumGroups() : List.of(),
+            LocalIdentity.fromConfig(cluster),
+            /* opensBulkConnections= */ true);
+    transport.setLimiterFactory(() -> ConnectionLimiter.createForProcess(role));
+    return transport;
+  }
+
+  void setLimiterFactory(Supplier<ConnectionLimiter> factory) {
+    limiterFactory = factory;
   }
 
   /** Creates a transport that accepts connections as a node, and connects as an application. */
@@ -212,9 +222,12 @@ public final class NettyTransport implements Transport {
   public Listener listen(Address address, RpcHandlers handlers) {
     AdmissionControl admissionControl = new AdmissionControl();
     HandshakeLimiter handshakeLimiter = new HandshakeLimiter();
+    ConnectionLimiter connectionLimiter = limiterFactory.get();
     return bindSocket(
         address,
         listener -> {
+          listener.pipeline().addLast(connectionLimiter);
+          connectionLimiter.startSampling(backgroundExecutors, listener);
           if (credentials != null) {
             listener.pipeline().addLast(handshakeLimiter);
           }
