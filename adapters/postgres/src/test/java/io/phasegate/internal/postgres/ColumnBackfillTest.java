@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.harness.servers.PgBouncer;
+import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.postgres.table.PostgresTable;
+import io.phasegate.protocol.AdvanceColumnsResponse;
 import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -62,6 +64,25 @@ class ColumnBackfillTest extends SqlTableFixture {
   private static int countUnconvertedRows() throws SQLException {
     return Integer.parseInt(
         executeSql("SELECT count(*) FROM items WHERE name IS DISTINCT FROM title").get(0));
+  }
+
+  @Test
+  void reportsLagOfStandbyBeforeFirstRound() throws Exception {
+    try (PostgresServer unused =
+        POSTGRES.database.server.startStandby(directory, List.of("recovery_min_apply_delay=1h"))) {
+      TestDatabase.waitUntil(
+          () -> {
+            executeSql("UPDATE items SET hits = hits + 1 WHERE id = 1");
+            return executeSql("SELECT replay_lag > '100 ms' FROM pg_stat_replication")
+                .contains("t");
+          });
+      startChange(columns -> columns.renameColumn("title", "name"));
+
+      AdvanceColumnsResponse response = advanceOnce();
+
+      assertThat(response.getBackfilling()).isFalse();
+      assertThat(response.getLagMillis()).isPositive();
+    }
   }
 
   @Test

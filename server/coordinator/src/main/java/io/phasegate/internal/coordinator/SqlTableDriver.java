@@ -287,9 +287,12 @@ final class SqlTableDriver {
 
   private CompletableFuture<Void> recordResponse(
       String table, Target target, AdvanceColumnsResponse response) {
+    if (!response.getActivity().isEmpty()) {
+      backfill.recordStoreLag(response.getLagMillis());
+    }
     if (response.getBackfilling()) {
       backfillingTables.add(table);
-      backfill.recordStoreBackfill(response.getLagMillis());
+      backfill.recordStoreBackfill();
     } else {
       backfillingTables.remove(table);
     }

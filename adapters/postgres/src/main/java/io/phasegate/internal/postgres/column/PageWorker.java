@@ -44,9 +44,7 @@ record PageWorker(Pipeline pipeline, PageRound round) {
       slice =
           System.nanoTime() - startNanos < ROUND_DURATION.toNanos() ? sharedSlices.poll() : null;
     }
-    return pipeline
-        .commitQuery(RecordConversion.REPLICATION_LAG_QUERY, result -> result.getInt(1))
-        .get(0);
+    return RecordConversion.readReplicationLag(pipeline);
   }
 
   private void visitSlice(List<PageRound.PageRange> slice) throws SQLException {

@@ -7,6 +7,7 @@ import io.phasegate.internal.postgres.jdbc.Pipeline;
 import io.phasegate.internal.postgres.jdbc.Sql;
 import io.phasegate.internal.postgres.jdbc.TableName;
 import io.phasegate.internal.postgres.store.Catalog;
+import io.phasegate.internal.postgres.store.RecordConversion;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.AdvanceColumnsRequest;
 import io.phasegate.protocol.AdvanceColumnsResponse;
@@ -44,7 +45,9 @@ public record SqlTableColumns(Database database) {
             connection -> runStep(connection, request, response))
         .thenCompose(
             round ->
-                round.map(this::visitPages).orElseGet(() -> CompletableFuture.completedFuture(0)))
+                round
+                    .map(this::visitPages)
+                    .orElseGet(() -> CompletableFuture.completedFuture(response.getLagMillis())))
         .thenApply(lagMillis -> response.setLagMillis(lagMillis).build());
   }
 
@@ -73,6 +76,10 @@ public record SqlTableColumns(Database database) {
         .setVersion(result.version())
         .setActivity(result.activity())
         .setBackfilling(result.round().isPresent());
+    if (result.round().isEmpty()) {
+      // The next call can be the first round, which must not have the full budget during a lag.
+      response.setLagMillis(RecordConversion.readReplicationLag(pipeline));
+    }
     return result.round();
   }
 

@@ -20,7 +20,7 @@ public final class RecordConversion {
   private static final String ROW_LOCK_TIMEOUT = "50ms";
 
   /** Counts only standbys. An archiver replays nothing, and a logical consumer confirms rarely. */
-  public static final Sql REPLICATION_LAG_QUERY =
+  private static final Sql REPLICATION_LAG_QUERY =
       Sql.of(
           """
       SELECT least(coalesce(extract(epoch FROM max(greatest(flush_lag, replay_lag))), 0) * 1000,
@@ -30,6 +30,11 @@ public final class RecordConversion {
       """);
 
   private RecordConversion() {}
+
+  /** Returns how many milliseconds the standbys are behind. */
+  public static int readReplicationLag(Pipeline pipeline) throws SQLException {
+    return pipeline.commitQuery(REPLICATION_LAG_QUERY, row -> row.getInt(1)).get(0);
+  }
 
   static ConvertResponse convertRecords(
       FencedSession session, List<RecordTable> tables, ConvertRequest request) throws SQLException {

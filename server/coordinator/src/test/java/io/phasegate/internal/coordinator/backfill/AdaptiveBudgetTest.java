@@ -222,6 +222,17 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void limitsWorkInsideStoreByItsLagAtOnce() {
+    model.runSeconds(8, () -> reportHarm(0));
+
+    assertThat(model.budget.getInStoreConcurrency(TABLE, 0)).isEqualTo(MAX_CONCURRENCY);
+    assertThat(model.budget.getInStoreConcurrency(TABLE, 1000)).isEqualTo(MAX_CONCURRENCY);
+    assertThat(model.budget.getInStoreConcurrency(TABLE, 16_000)).isEqualTo(0.5);
+    assertThat(model.budget.getInStoreConcurrency(TABLE, Integer.MAX_VALUE))
+        .isEqualTo(CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY);
+  }
+
+  @Test
   void remembersLagDuringLongBatch() {
     model.runSeconds(1, () -> reportHarm(0));
     model.budget.recordStoreLag(TABLE, 5000);
