@@ -204,6 +204,28 @@ class ColumnBackfillTest extends SqlTableFixture {
   }
 
   @Test
+  void retriesValidationOfConstraintThatAnotherLeaderHasDropped() throws Exception {
+    executeSql("ALTER TABLE items ALTER title SET NOT NULL");
+    startBackfill();
+    advanceUntil("validating constraints"::equals);
+    try (Connection other =
+        POSTGRES.database.beginTransaction(
+            "READ COMMITTED", "LOCK items IN SHARE UPDATE EXCLUSIVE MODE")) {
+      CompletableFuture<?> attempt = POSTGRES.table.advanceColumns(createRequest().build());
+      TestDatabase.waitUntil(
+          () ->
+              attempt.isDone()
+                  || !executeSql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+
+      TestDatabase.executeSql(
+          other,
+          "ALTER TABLE items DROP CONSTRAINT name_not_null_phasegate_v2; UPDATE phasegate.column_changes SET stage = 'READY'; COMMIT");
+
+      assertThatThrownBy(attempt::join).hasMessageContaining("UNAVAILABLE");
+    }
+  }
+
+  @Test
   void rebuildsIndexWhoseBuildWasInterrupted() throws Exception {
     startBackfill();
     advanceUntil("building indexes"::equals);
