@@ -64,6 +64,8 @@ spec:
           readinessProbe:
             periodSeconds: 5
             timeoutSeconds: 5
+            # The disruption budget must not count a node that has begun to copy its data.
+            failureThreshold: 1
             exec:
               command:
                 - sh

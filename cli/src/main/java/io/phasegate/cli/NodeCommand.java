@@ -7,6 +7,7 @@ import io.phasegate.internal.node.OwnerOnlyFiles;
 import io.phasegate.internal.node.PidFile;
 import io.phasegate.rpc.SystemEnvironment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,15 +50,22 @@ final class NodeCommand implements Callable<Integer> {
       OwnerOnlyFiles.restrictNodeFiles(cluster, nodeId);
       Node node = Node.start(cluster, clusterNode, new SystemEnvironment());
       Runtime.getRuntime().addShutdownHook(new Thread(node::close));
-      node.waitUntilReady(
-          reason -> {
-            logger.info("nodeId={} is not ready: {}", nodeId, reason);
-            pidFile.writeState(reason);
-          });
-      logger.info("nodeId={} is ready on address={}", nodeId, clusterNode.config().address());
-      pidFile.writeState(PidFile.READY);
       // Holds the lock until the process ends.
-      throw node.awaitTermination();
+      throw node.monitorReadiness(
+          reason -> {
+            reason.ifPresentOrElse(
+                text -> logger.info("nodeId={} is not ready: {}", nodeId, text),
+                () ->
+                    logger.info(
+                        "nodeId={} is ready on address={}",
+                        nodeId,
+                        clusterNode.config().address()));
+            try {
+              pidFile.writeState(reason.orElse(PidFile.READY));
+            } catch (UncheckedIOException e) {
+              logger.warn("Writing the PID file of nodeId={} failed", nodeId, e);
+            }
+          });
     }
   }
 }

@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +127,28 @@ class ClusterCommandTest {
     await()
         .atMost(TestCluster.TIMEOUT)
         .until(() -> runCommand("cluster", "down").output().contains("stopped"));
+  }
+
+  @Test
+  void pidFileShowsThatARunningNodeIsNoLongerReady() throws IOException {
+    clusterFile =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            "coordinator: {nodes: %s}%n".formatted(TestCluster.formatNodes("coordinator", 3)));
+    runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
+    runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS);
+
+    for (String nodeId : List.of("coordinator-2", "coordinator-3")) {
+      ProcessHandle.of(Long.parseLong(readPidFile(nodeId).get(0))).orElseThrow().destroyForcibly();
+    }
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> readPidFile("coordinator-1").get(1).contains("no leader is known"));
+  }
+
+  private List<String> readPidFile(String nodeId) throws IOException {
+    return Files.readAllLines(directory.resolve("data/" + nodeId + ".pid"));
   }
 
   @Test

@@ -90,6 +90,12 @@ public interface CacheStore extends FencedStore {
     return CompletableFuture.failedFuture(new UnsupportedOperationException("address=" + address));
   }
 
+  /** Returns whether the built-in node at {@code address} has copied the entries of its peers. */
+  @Internal
+  default CompletableFuture<Boolean> isCopyComplete(Address address) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException("address=" + address));
+  }
+
   /**
    * Gives a fence to a replica that has none, after a first start or a restart. The coordinator
    * calls this periodically. {@link #raiseFence} cannot do it, because that call may be old.

@@ -101,9 +101,7 @@ public final class SessionMethods {
       new RpcMethod<>(
           207, "session.checkPeer", Empty.parser(), Empty.parser(), Priority.CONTROL, MEMBER_ROLES);
 
-  /**
-   * Returns whether the node with the given ID is no member, or is silent for a session timeout.
-   */
+  /** Returns whether the node with the given ID is no member, and was not evicted as paused. */
   public static final RpcMethod<StringValue, BoolValue> IS_NODE_STOPPED =
       new RpcMethod<>(
           208,

@@ -49,6 +49,12 @@ public final class RpcHandlers {
     register(method, handler);
   }
 
+  /** Returns an action that unregisters every method that is registered after this call. */
+  public Runnable createCheckpoint() {
+    Set<Integer> methodIds = Set.copyOf(bindings.keySet());
+    return () -> bindings.keySet().retainAll(methodIds);
+  }
+
   public boolean isReadMethod(int methodId) {
     return readMethodIds.contains(methodId);
   }

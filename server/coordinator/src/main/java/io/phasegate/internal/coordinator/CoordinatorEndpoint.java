@@ -206,12 +206,19 @@ final class CoordinatorEndpoint {
     LogCommand.Builder logCommand = LogCommand.newBuilder().setAdmin(command);
     logCommand.setKeepsRecordedBuild(command.hasRecordBuild());
     if (command.hasEvict()) {
-      logCommand.addAllEvictedNodeIds(roster.selectNodeIds(command.getEvict()));
-      logCommand.addAllTerminatedNodeIds(roster.selectStoreNodeIds(command.getEvict()));
       servers.stream()
           .map(ExternalServer::id)
           .filter(command.getEvict().getInstance()::equals)
           .forEach(logCommand::addEvictedNodeIds);
+      return queryState(state -> state.getSteps().getCommittedState().getCacheReplicaMap())
+          .thenCompose(
+              replicaMap ->
+                  replica.appendCommand(
+                      logCommand
+                          .addAllEvictedNodeIds(
+                              roster.selectNodeIds(command.getEvict(), replicaMap))
+                          .addAllTerminatedNodeIds(
+                              roster.selectStoreNodeIds(command.getEvict(), replicaMap))));
     } else if (command.hasRemoveFormat()) {
       return replica
           .queryLeader(Leader::importAllProcesses)

@@ -124,6 +124,24 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /**
+   * Blocks until the node can no longer run in its cluster, and returns the reason. {@code
+   * readinessListener} gets each change of the unready reason, which is empty while it is ready.
+   */
+  public PhasegateException monitorReadiness(Consumer<Optional<String>> readinessListener)
+      throws InterruptedException {
+    Optional<String> previousReason = Optional.of(PidFile.STARTING);
+    while (!termination.isDone()) {
+      Optional<String> reason = service.findUnreadyReason();
+      if (!reason.equals(previousReason)) {
+        readinessListener.accept(reason);
+        previousReason = reason;
+      }
+      Thread.sleep(READINESS_POLL_INTERVAL.toMillis());
+    }
+    return awaitTermination();
+  }
+
   /** Blocks until the node can no longer run in its cluster, and returns the reason. */
   public PhasegateException awaitTermination() {
     return termination.join();

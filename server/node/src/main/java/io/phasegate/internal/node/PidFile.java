@@ -17,8 +17,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The file {@code NODE_ID.pid}, with a node's process ID and start-up state. The process locks it,
- * which excludes a second process from the node's data and tells a reader that the ID is current.
+ * The file {@code NODE_ID.pid}, with a node's process ID and readiness. The process locks its first
+ * byte, which excludes a second process from the node's data. It locks the rest once it has
+ * replaced its predecessor's contents, which tells a reader that they are current.
  */
 public final class PidFile implements AutoCloseable {
   public static final String READY = "ready";
@@ -28,9 +29,11 @@ public final class PidFile implements AutoCloseable {
   private static final int LOCK_ATTEMPT_COUNT = 20;
   private static final Duration LOCK_RETRY_DELAY = Duration.ofMillis(50);
 
+  private static final long CONTENTS_LOCK_BYTES = Long.MAX_VALUE - 1;
+
   private final FileChannel channel;
 
-  /** The state is {@link #READY}, or the reason why the node has not yet become ready. */
+  /** The state is {@link #READY}, or the reason why the node is not ready. */
   public record Contents(long pid, String state) {}
 
   private PidFile(FileChannel channel) {
@@ -45,9 +48,10 @@ public final class PidFile implements AutoCloseable {
     FileChannel channel =
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     for (int attempt = 0; attempt < LOCK_ATTEMPT_COUNT; attempt++) {
-      if (channel.tryLock() != null) {
+      if (channel.tryLock(0, 1, /* shared= */ false) != null) {
         PidFile file = new PidFile(channel);
         file.writeState(STARTING);
+        channel.lock(1, CONTENTS_LOCK_BYTES, /* shared= */ false);
         return file;
       }
       Thread.sleep(LOCK_RETRY_DELAY.toMillis());
@@ -62,7 +66,7 @@ public final class PidFile implements AutoCloseable {
   static Optional<Contents> readContents(ClusterConfig cluster, String nodeId) throws IOException {
     Path path = getPath(cluster, nodeId);
     try (FileChannel channel = FileChannel.open(path)) {
-      if (channel.tryLock(0, Long.MAX_VALUE, true) != null) {
+      if (channel.tryLock(1, CONTENTS_LOCK_BYTES, /* shared= */ true) != null) {
         return Optional.empty();
       }
       List<String> lines = Files.readAllLines(path);

@@ -108,6 +108,11 @@ public final class LocalReplicas<T extends LocalReplicas.OpenReplica> {
     }
   }
 
+  /** Returns whether a removal is in progress. Any successor is opened when it ends. */
+  public boolean hasClosingReplicas() {
+    return !closingReplicas.isEmpty();
+  }
+
   /** Starts to delete the directories of former assignments, one file at a time. */
   public void scheduleDeletion() {
     if (!deletionScheduled) {

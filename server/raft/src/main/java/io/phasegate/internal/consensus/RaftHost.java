@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The Raft groups of one node, which keep their files under {@code raft/} in its data directory.
@@ -88,6 +89,12 @@ public interface RaftHost extends AutoCloseable {
 
   /** Returns the unready reason of the first voter that has one. */
   Optional<String> findUnreadyReason();
+
+  /**
+   * Runs {@code action} in each accepted {@code trust-disk}. The groups that the host has when its
+   * result completes are trusted. Call before {@link #start}.
+   */
+  void setTrustAction(Supplier<CompletableFuture<?>> action);
 
   /** Returns whether this process has started on a copy, and no operator has trusted its disk. */
   boolean isRestoredWithoutTrust();

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,10 +35,15 @@ final class RaftService {
 
   private final HostResources host;
   private final Map<Integer, Replica<?>> replicas;
+  private volatile Supplier<CompletableFuture<?>> trustAction = CompletableFuture::allOf;
 
   RaftService(HostResources host, Map<Integer, Replica<?>> replicas) {
     this.host = host;
     this.replicas = replicas;
+  }
+
+  void setTrustAction(Supplier<CompletableFuture<?>> trustAction) {
+    this.trustAction = trustAction;
   }
 
   void registerHandlers(NodeContext context) {
@@ -202,6 +208,7 @@ final class RaftService {
     return selectGroupIds(replica -> !startsEmpty && replica.isWaitingWithoutLog())
         .thenAccept(this::refuseEmptyGroups)
         .thenRunAsync(() -> appendAuditLine(request), host.backgroundPool())
+        .thenCompose(unused -> trustAction.get())
         .thenCompose(unused -> selectGroupIds(replica -> replica.trustDisk(startsEmpty)))
         .thenApply(groupIds -> TrustDiskResponse.newBuilder().addAllGroupIds(groupIds).build());
   }

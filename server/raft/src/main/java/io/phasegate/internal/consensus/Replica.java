@@ -57,6 +57,8 @@ final class Replica<R>
   private boolean replayed;
   private boolean removed;
   private volatile boolean hasData;
+  private volatile boolean hasLog;
+  private volatile boolean hasRecovered;
   private volatile JoinProof joinProof = new JoinProof(0, 0);
 
   /** Why the state machine was unreadable when this replica was created, as on a full disk. */
@@ -97,6 +99,7 @@ final class Replica<R>
     } catch (UncheckedIOException e) {
       loadFailure = e;
     }
+    hasLog = loadFailure != null || log.getLastIndex() > 0;
     if (log.getState().getTerm() == 0 && !log.getState().getDataLost()) {
       // A founding replica has had no state to lose.
       group.confirmStart();
@@ -131,6 +134,8 @@ final class Replica<R>
         members.getLocalRole() == GroupMembers.Role.VOTER,
         findUnreadyReason().isEmpty(),
         hasData,
+        hasLog,
+        hasRecovered,
         proof.placementVersion() == members.getVersion() ? proof.token() : 0);
   }
 
@@ -557,6 +562,8 @@ final class Replica<R>
 
   private void publishReadiness() {
     hasData = log.getLastIndex() > 0 && !log.getState().getDataLost();
+    hasLog |= log.getLastIndex() > 0;
+    hasRecovered = recovery.findWaitReason().isEmpty();
     Optional<String> writeFailure =
         attachments == null ? Optional.empty() : attachments.fetcher().findWriteFailure();
     if (writeFailure.isPresent()) {

@@ -218,7 +218,8 @@ final class MoveTest {
 
     assertThat(cluster.getGroup(SOURCE).getProgress())
         .isEqualTo(
-            new ReplicaProgress(driver.getPlacement(0).getVersion(), 0, false, false, true, 0));
+            new ReplicaProgress(
+                driver.getPlacement(0).getVersion(), 0, false, false, true, true, false, 0));
     assertThat(cluster.nodes.get(SOURCE).states.get(0).values).isEmpty();
   }
 

@@ -114,6 +114,14 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
             CONTROL_TIMEOUT);
   }
 
+  @Override
+  public CompletableFuture<Boolean> isCopyComplete(Address address) {
+    return channelPool
+        .getChannel(address)
+        .call(CacheMethods.IS_COPY_COMPLETE, Empty.getDefaultInstance(), CONTROL_TIMEOUT)
+        .thenApply(BoolValue::getValue);
+  }
+
   /** A node finds itself in the replica map by the text of its address. */
   private CompletableFuture<Void> checkOwnAddress(Address address) {
     return channelPool
@@ -150,8 +158,34 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
             results -> {
               List<String> mismatches = results.stream().flatMap(Optional::stream).toList();
               return mismatches.isEmpty()
-                  ? CompletableFuture.allOf()
+                  ? checkNotCopiedOutsideGroup(config.nodes().get(shard), address, replicaMap)
                   : checkNotInOwnGroup(address, mismatches);
+            });
+  }
+
+  /**
+   * The members refuse a first replacement until its command, so a complete one has copied from
+   * other waiting replacements, and would join without entries. Later ones know the map's address.
+   */
+  private CompletableFuture<Void> checkNotCopiedOutsideGroup(
+      NodeConfig node, Address replacement, CacheReplicaMap replicaMap) {
+    if (getReplicaCount() == 1 || replicaMap.containsReplacedAddresses(node.id())) {
+      return CompletableFuture.allOf();
+    }
+    return isCopyComplete(replacement)
+        .thenCompose(
+            isComplete ->
+                isComplete
+                    ? isAddressOfNode(replacement.toString(), node)
+                    : CompletableFuture.completedFuture(true))
+        .thenAccept(
+            mayJoin -> {
+              if (!mayJoin) {
+                throw new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "the node at address=%s has copied from nodes outside the group, and lacks its entries; restart it, then repeat the command"
+                        .formatted(replacement));
+              }
             });
   }
 

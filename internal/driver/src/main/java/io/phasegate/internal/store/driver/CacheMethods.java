@@ -135,7 +135,7 @@ public final class CacheMethods {
           Empty.parser(),
           BoolValue.parser(),
           Priority.CONTROL,
-          Set.of(Role.COORDINATOR));
+          Set.of(Role.COORDINATOR, Role.CACHE));
 
   /** Sends the caller's removals to a peer, which returns its start number. */
   public static final RpcMethod<RemovalBatch, UInt64Value> APPLY_REMOVALS =

@@ -21,6 +21,7 @@ import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.internal.store.driver.CacheMethods;
 import io.phasegate.internal.store.driver.EncodedBatches;
 import io.phasegate.internal.store.driver.StoreMethods;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
@@ -44,6 +45,7 @@ public final class CacheNode implements NodeService {
   final ReplicaRecovery recovery;
   private final ReplicaAdmission admission;
   private final EntryCopier copier;
+  private final SuccessorMonitor successor;
   private final NodeMember member;
   private final EventLoop controlLoop;
   private final WorkerPool bulkThreads;
@@ -61,6 +63,7 @@ public final class CacheNode implements NodeService {
     this.copier =
         new EntryCopier(
             context, controlLoop, peers, peerChannels, memory, fence, startNumbers, admission);
+    this.successor = new SuccessorMonitor(context.node(), controlLoop, peerChannels, fence);
     this.recovery =
         new ReplicaRecovery(
             controlLoop,
@@ -149,6 +152,7 @@ public final class CacheNode implements NodeService {
             CacheMethods.APPLY_REMOVALS,
             (peer, batch) -> node.copier.runBetweenFetches(() -> removals.applyBatch(batch)));
     node.recovery.recoverFromPeers();
+    node.controlLoop.execute(node.successor::pollSuccessor);
     node.member.reportLatency(CacheMethods.RUN_BATCH);
     return node;
   }
@@ -294,9 +298,13 @@ public final class CacheNode implements NodeService {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return fence.isRecovered()
-        ? copier.findUnreadyReason().or(admission::findUnreadyReason)
-        : Optional.of(ReplicaFence.UNRECOVERED_REASON);
+    if (!fence.isRecovered()) {
+      return Optional.of(ReplicaFence.UNRECOVERED_REASON);
+    }
+    CacheReplicaMap replicaMap = fence.getFence().getCacheReplicaMap();
+    return successor.isReplaced(replicaMap)
+        ? successor.findUnreadyReason(replicaMap)
+        : copier.findUnreadyReason().or(admission::findUnreadyReason);
   }
 
   @Override

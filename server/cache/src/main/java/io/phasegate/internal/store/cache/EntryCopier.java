@@ -214,7 +214,11 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
                             .handle(
                                 (entries, error) -> error == null && entries.getCopyIncomplete()))
                 .toList());
-    String reason = COPYING_REASON + ", which failed: " + failure.getMessage();
+    String reason =
+        COPYING_REASON
+            + ", which failed: "
+            + failure.getMessage()
+            + "; if a peer has ended, start, replace or evict it";
     Futures.collectResults(peers.stream().map(this::isRefusingConnections).toList())
         .thenApplyAsync(
             refusals -> {

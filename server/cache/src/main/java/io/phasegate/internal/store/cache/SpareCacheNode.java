@@ -1,10 +1,13 @@
 package io.phasegate.internal.store.cache;
 
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.internal.config.PlacementEntries;
+import io.phasegate.internal.protocol.SpareAssignment;
 import io.phasegate.internal.protocol.SpareOffer;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.LeaderClient;
@@ -16,7 +19,9 @@ import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node of {@code cache.addedNodes}. It is no member until the coordinator names a lost replica,
- * and then runs as that replica's replacement, under its ID. Thread-safe.
+ * and then runs as that replica's replacement, under its ID, until it is itself replaced.
+ * Thread-safe.
  */
 public final class SpareCacheNode implements NodeService {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpareCacheNode.class);
@@ -42,6 +48,11 @@ public final class SpareCacheNode implements NodeService {
   private volatile @Nullable String unreadyReason = "waiting for the coordinator";
 
   private boolean closed;
+  private boolean wasPublished;
+  private boolean isCompletionReported;
+
+  /** Removes the replica's methods and meters. */
+  private Runnable registrationCleaner = () -> {};
 
   private SpareCacheNode(NodeContext context) {
     this.context = context;
@@ -66,25 +77,40 @@ public final class SpareCacheNode implements NodeService {
   }
 
   private void sendOffer() {
-    CacheNode node = replica;
-    offer.setIsComplete(node != null && node.isPublished() && node.findUnreadyReason().isEmpty());
+    if (wasPublished && !isPublished()) {
+      stopReplica();
+    }
+    wasPublished = isPublished();
+    boolean isComplete = wasPublished && findUnreadyReason().isEmpty();
+    if (isComplete && isCompletionReported) {
+      loop.schedule(OFFER_INTERVAL, this::sendOffer);
+      return;
+    }
     coordinator
-        .call(PlacementMethods.OFFER_SPARE, offer.build(), OFFER_INTERVAL, CALL_TIMEOUT)
+        .call(
+            PlacementMethods.OFFER_SPARE,
+            offer.setIsComplete(isComplete).build(),
+            OFFER_INTERVAL,
+            CALL_TIMEOUT)
         .whenCompleteAsync(
             (assignment, error) -> {
               if (error != null) {
                 context.terminateIfOutdated(PhasegateException.from(error).getFailure());
               }
-              if (error != null || !offer.getIsComplete()) {
-                loop.schedule(OFFER_INTERVAL, this::sendOffer);
-              }
-              if (error == null && node == null) {
-                handleAssignment(assignment.getNodeId());
-              } else if (node == null && unreadyReason != null) {
+              loop.schedule(OFFER_INTERVAL, this::sendOffer);
+              isCompletionReported |= isComplete && error == null;
+              if (error == null && !isPublished()) {
+                handleAssignment(assignment);
+              } else if (replica == null && unreadyReason != null) {
                 queryReplicaMaps();
               }
             },
             loop);
+  }
+
+  private boolean isPublished() {
+    CacheNode node = replica;
+    return node != null && node.isPublished();
   }
 
   /** Finds the ID that this node had before a restart, in a coordinator outage. */
@@ -106,23 +132,57 @@ public final class SpareCacheNode implements NodeService {
         .forEach(
             (nodeId, address) -> {
               if (address.equals(context.node().address().toString())) {
-                handleAssignment(nodeId);
+                startReplica(nodeId);
               }
             });
   }
 
-  private synchronized void handleAssignment(String nodeId) {
+  private void handleAssignment(SpareAssignment assignment) {
+    if (!assignment.getNodeId().equals(offer.getAssumedNodeId())) {
+      stopReplica();
+    }
+    if (assignment.getNodeId().isEmpty()) {
+      unreadyReason =
+          assignment.getUnreadyReason().isEmpty() ? null : assignment.getUnreadyReason();
+    } else {
+      startReplica(assignment.getNodeId());
+    }
+  }
+
+  private synchronized void startReplica(String nodeId) {
     if (closed || replica != null) {
       return;
     }
-    if (nodeId.isEmpty()) {
-      unreadyReason = null;
-    } else {
-      LOGGER.info("spare nodeId={} runs as nodeId={}", context.node().id(), nodeId);
-      unreadyReason = "replacing nodeId=" + nodeId;
-      replica = CacheNode.start(createReplicaContext(nodeId));
-      offer.setAssumedNodeId(nodeId);
+    LOGGER.info("spare nodeId={} runs as nodeId={}", context.node().id(), nodeId);
+    unreadyReason = "replacing nodeId=" + nodeId;
+    Runnable methodCleaner = context.handlers().createCheckpoint();
+    MeterRegistry meters = context.meterRegistry();
+    Set<Meter> earlierMeters = Set.copyOf(meters.getMeters());
+    replica = CacheNode.start(createReplicaContext(nodeId));
+    List<Meter> addedMeters =
+        meters.getMeters().stream().filter(meter -> !earlierMeters.contains(meter)).toList();
+    registrationCleaner =
+        () -> {
+          methodCleaner.run();
+          addedMeters.forEach(meters::remove);
+        };
+    offer.setAssumedNodeId(nodeId);
+  }
+
+  /** Outside the map a replica receives no write, so its entries are of no further use. */
+  private synchronized void stopReplica() {
+    CacheNode node = replica;
+    if (closed || node == null) {
+      return;
     }
+    unreadyReason = "no longer the replica nodeId=" + offer.getAssumedNodeId();
+    LOGGER.info("spare nodeId={} is {}", context.node().id(), unreadyReason);
+    replica = null;
+    wasPublished = false;
+    isCompletionReported = false;
+    offer.clearAssumedNodeId();
+    registrationCleaner.run();
+    node.close();
   }
 
   /** Returns the context of a replacement whose cluster file has its own address. */

@@ -33,7 +33,9 @@ import java.util.stream.IntStream;
  *
  * <p>A majority of cache replicas is not enough: one of them may count zero because it lacks an
  * entry, which then survives the contract on one replica and is a miss. So the proof also waits for
- * every other replica, unless it has lost its memory or its group has no entry of the format.
+ * every other replica, unless it has lost its memory or its group has no entry of the format. A
+ * rollback must not wait for a partition, so it treats a silent replica like an evicted one, which
+ * takes the conversions from its peers when it returns.
  */
 public final class ZeroCountCollector {
   /** Longer than two counts that time out, with the interval before them. */
@@ -235,6 +237,13 @@ public final class ZeroCountCollector {
   private boolean isAwaitingShard(Tally tally) {
     long silenceStartNanos = term.getNowNanos() - SILENT_SHARD_TIMEOUT.toNanos();
     Set<String> excludedNodeIds = term.getState().getMembers().findExcludedNodeIds();
+    boolean isRollback =
+        tally.count.getVersion()
+            > term.getState()
+                .getSteps()
+                .getCommittedState()
+                .getFormatsOrDefault(tally.count.getFormat(), FormatState.getDefaultInstance())
+                .getWriteVersion();
     for (Shard shard : tally.awaitedShards) {
       List<String> nodeIds =
           Objects.requireNonNull(stores.get(shard.store())).getNodeIds(shard.index());
@@ -244,7 +253,9 @@ public final class ZeroCountCollector {
       if (!isSilent && Collections.disjoint(excludedNodeIds, nodeIds)) {
         return true;
       }
-      if (shard.store() == StoreKind.CACHE && tally.occupiedGroups.contains(getCacheGroup(shard))) {
+      if (shard.store() == StoreKind.CACHE
+          && !(isRollback && isSilent)
+          && tally.occupiedGroups.contains(getCacheGroup(shard))) {
         String id =
             nodeIds.isEmpty()
                 ? ExternalServer.createId(StoreKind.CACHE, shard.index())

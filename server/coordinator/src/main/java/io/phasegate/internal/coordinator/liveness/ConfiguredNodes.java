@@ -8,6 +8,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.internal.config.KnownPlacement;
 import io.phasegate.internal.config.Placement;
 import io.phasegate.internal.coordinator.state.MemberRegistry;
+import io.phasegate.internal.membership.DirectLinks;
 import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.protocol.CacheReplicaMap;
@@ -56,19 +57,22 @@ public final class ConfiguredNodes {
     return getNodes().stream().filter(node -> !members.isNodeKnown(node.id())).toList();
   }
 
-  public List<String> selectNodeIds(EvictMembers command) {
+  /** A replaced cache node has the host of its replacement in {@code replicaMap}. */
+  public List<String> selectNodeIds(EvictMembers command, CacheReplicaMap replicaMap) {
     return getNodes().stream()
         .filter(
             node ->
                 node.id().equals(command.getInstance())
-                    || node.address().host().equals(command.getHost()))
+                    || DirectLinks.resolveAddress(node, replicaMap)
+                        .host()
+                        .equals(command.getHost()))
         .map(NodeConfig::id)
         .toList();
   }
 
   /** Returns the selected nodes whose replicas a repair can rebuild on others. */
-  public List<String> selectStoreNodeIds(EvictMembers command) {
-    return selectNodeIds(command).stream()
+  public List<String> selectStoreNodeIds(EvictMembers command, CacheReplicaMap replicaMap) {
+    return selectNodeIds(command, replicaMap).stream()
         .filter(nodeId -> !coordinatorIds.contains(nodeId))
         .toList();
   }

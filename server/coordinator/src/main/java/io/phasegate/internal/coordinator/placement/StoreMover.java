@@ -295,7 +295,7 @@ final class StoreMover {
         SyncPlacementRequest.newBuilder().setRevision(storeEntries.getRevision());
     if (previous.getRevision() != request.getRevision()) {
       request.setMap(storeEntries.toMap());
-      request.addAllReleasedShards(listReleasedShards(node.id(), previous));
+      addReleases(request, node.id(), previous);
     }
     return channels
         .getChannel(node.address())
@@ -308,10 +308,10 @@ final class StoreMover {
   }
 
   /** Ignores reports from before the node's return: the others may have been restored with it. */
-  private List<Integer> listReleasedShards(String nodeId, NodeReport report) {
+  private void addReleases(SyncPlacementRequest.Builder request, String nodeId, NodeReport report) {
     NodePoller own = pollers.get(nodeId);
     if (own == null) {
-      return List.of();
+      return;
     }
     Map<String, ObservedNode> nodes = observeNodes(repairDelay);
     pollers.forEach(
@@ -321,11 +321,17 @@ final class StoreMover {
           }
         });
     StoreView view = createView(nodes);
-    return report.getReplicasList().stream()
-        .filter(replica -> !holdsSlot(nodeId, replica))
-        .map(ReplicaStatus::getShard)
-        .filter(shard -> view.hasMajorityWithData(shards.get(shard)))
-        .toList();
+    for (ReplicaStatus replica : report.getReplicasList()) {
+      if (holdsSlot(nodeId, replica)) {
+        continue;
+      }
+      ShardPlacement shard = shards.get(replica.getShard());
+      if (view.hasMajorityWithData(shard)) {
+        request.addReleasedShards(replica.getShard());
+      } else if (view.countHoldersWithData(shard) > 0) {
+        request.addCopiedShards(replica.getShard());
+      }
+    }
   }
 
   private boolean holdsSlot(String nodeId, ReplicaStatus replica) {

@@ -83,16 +83,18 @@ record StoreView(
 
   /** Returns whether the replicas of {@code shard}'s former assignments are no longer needed. */
   boolean hasMajorityWithData(ShardPlacement shard) {
-    return isMajority(
-        shard,
-        shard.getSlotsList().stream()
-            .filter(
-                slot ->
-                    findReplica(slot.getNodeId(), shard.getShard())
-                        .filter(replica -> replica.getAssignmentId() == slot.getAssignmentId())
-                        .filter(ReplicaStatus::getHasData)
-                        .isPresent())
-            .count());
+    return isMajority(shard, countHoldersWithData(shard));
+  }
+
+  long countHoldersWithData(ShardPlacement shard) {
+    return shard.getSlotsList().stream()
+        .filter(
+            slot ->
+                findReplica(slot.getNodeId(), shard.getShard())
+                    .filter(replica -> replica.getAssignmentId() == slot.getAssignmentId())
+                    .filter(ReplicaStatus::getHasData)
+                    .isPresent())
+        .count();
   }
 
   long getSizeBytes(ShardPlacement shard) {

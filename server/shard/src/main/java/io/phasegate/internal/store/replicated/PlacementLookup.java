@@ -11,7 +11,9 @@ import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.PlacementMethods;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -34,6 +36,7 @@ final class PlacementLookup implements AutoCloseable {
   private final Predicate<PlacementMap> merger;
   private final BooleanSupplier needsNewerMap;
   private final ChannelPool channels;
+  private final Set<String> answeredNodeIds = new HashSet<>();
   private volatile boolean complete;
 
   /**
@@ -110,18 +113,35 @@ final class PlacementLookup implements AutoCloseable {
         .call(PlacementMethods.GET, request, CALL_TIMEOUT)
         .thenAcceptAsync(
             map -> {
-              if (merger.test(map) && isInformed(source)) {
-                markComplete();
+              if (merger.test(map)) {
+                answeredNodeIds.add(source.id());
+                if (context.cluster().coordinator().nodes().contains(source) || isInformed()) {
+                  markComplete();
+                }
               }
             },
             loop);
   }
 
-  /** A node that is no member gets no map, and a map that omits this node may precede it. */
-  private boolean isInformed(NodeConfig source) {
-    List<NodeConfig> members = stored.getPlacement().listNodes(kind);
-    return context.cluster().coordinator().nodes().contains(source)
-        || (containsNode(members, source) && containsNode(members, context.node()));
+  /**
+   * Returns whether the store's nodes have reported every move to this node. One that has begun is
+   * known to a majority of the shard's holders before it can end, and any other node may have an
+   * old disk. A map that omits this node may precede it.
+   */
+  private boolean isInformed() {
+    Placement placement = stored.getPlacement();
+    return containsNode(placement.listNodes(kind), context.node())
+        && IntStream.range(0, context.cluster().getStore(kind).shardCount())
+            .mapToObj(shard -> placement.getReplicas(kind, shard))
+            .allMatch(
+                holders ->
+                    containsNode(holders, context.node())
+                        || 2
+                                * holders.stream()
+                                    .map(NodeConfig::id)
+                                    .filter(answeredNodeIds::contains)
+                                    .count()
+                            > holders.size());
   }
 
   private static boolean containsNode(List<NodeConfig> nodes, NodeConfig expected) {

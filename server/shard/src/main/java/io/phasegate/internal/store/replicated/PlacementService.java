@@ -22,13 +22,14 @@ import io.phasegate.protocol.StoreKind;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,11 @@ final class PlacementService implements AutoCloseable {
   /** During a move, reports are too frequent to list every replica's files for each. */
   private static final Duration SIZE_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
+  private static final Duration OPENING_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_OPENING_POLL_COUNT = 100;
+
   private final NodeContext context;
+  private final StoreKind kind;
   private final Disk disk;
   private final StoredPlacement storedPlacement;
   private final EventLoop loop;
@@ -54,6 +59,12 @@ final class PlacementService implements AutoCloseable {
   private volatile boolean hasCoordinatorMap;
   private volatile List<Integer> keptShards = List.of();
 
+  /** The stored placement and the latest map, with the entries that the node has not accepted. */
+  private volatile Placement newestPlacement;
+
+  /** The shards of which a present holder had data in the coordinator's latest request. */
+  private List<Integer> copiedShards = List.of();
+
   PlacementService(
       NodeContext context,
       StoreKind kind,
@@ -62,12 +73,14 @@ final class PlacementService implements AutoCloseable {
       RaftHost host,
       LocalReplicas.ReplicaOpener<ShardReplica> opener) {
     this.context = context;
+    this.kind = kind;
     this.disk = disk;
+    this.newestPlacement = storedPlacement.getPlacement();
     this.storedPlacement = storedPlacement;
     this.loop = context.environment().createEventLoop("placement");
     this.lookup =
         new PlacementLookup(
-            context, kind, loop, storedPlacement, this::mergeFoundMap, this::mayHaveMissedItsDrain);
+            context, kind, loop, storedPlacement, this::mergeFoundMap, this::needsNewerMap);
     this.replicas =
         new LocalReplicas<>(
             host,
@@ -79,6 +92,8 @@ final class PlacementService implements AutoCloseable {
     // A store of one replica has no moves.
     this.hasCoordinatorMap = lookup.isComplete();
     this.sizeExpiryNanos = context.environment().getMonotonicNanos();
+    host.setTrustAction(
+        () -> CompletableFuture.allOf().thenComposeAsync(unused -> releaseCopiedShards(), loop));
   }
 
   /** Opens the replicas of the stored map. Call before the host starts. */
@@ -127,14 +142,73 @@ final class PlacementService implements AutoCloseable {
     return kept.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "keeps shards=%s, which have moved, until a majority of their new replicas has data; after a restore from before that move, restore all nodes again together with the coordinator"
-                .formatted(kept));
+            "keeps shards=%s, which have moved, until a majority of their new replicas has data; if that majority is lost, run `phasegate replica trust-disk %s`; after a restore from before that move, restore all nodes again together with the coordinator"
+                .formatted(kept, context.node().id()));
   }
 
+  /**
+   * Returns why the node may lack a replica that the newest map assigns to it. Call it before
+   * reading the readiness of the voters, which are all present once the result is empty.
+   */
   Optional<String> findUnreadyReason() {
-    return lookup.isComplete()
-        ? Optional.empty()
-        : Optional.of("waiting for the placement, from a coordinator or another node of the store");
+    if (!lookup.isComplete()) {
+      return Optional.of(
+          "waiting for the placement, from a coordinator or from a majority of each shard's nodes");
+    }
+    return findMissingShard()
+        .map(shard -> "group=" + shard + ": its replica on this node is not open or not caught up");
+  }
+
+  private Optional<Integer> findMissingShard() {
+    Placement placement = newestPlacement;
+    return IntStream.range(0, context.cluster().getStore(kind).shardCount())
+        .filter(shard -> !holdsAssignment(placement.getShard(kind, shard)))
+        .boxed()
+        .findFirst();
+  }
+
+  /**
+   * A fenced source has no vote, but regains it if the move fails. A target may already have its
+   * slot, which only the coordinator or the shard's leader can refute.
+   */
+  private boolean holdsAssignment(ShardPlacement shard) {
+    for (ShardPlacement.Slot slot : shard.getSlotsList()) {
+      if (slot.getNodeId().equals(context.node().id())) {
+        return findProgress(shard.getShard(), slot.getAssignmentId())
+            .filter(progress -> progress.isVoter() || progress.hasRecovered())
+            .isPresent();
+      }
+    }
+    return hasCoordinatorMap
+        || !shard.getMove().getTargetNodeId().equals(context.node().id())
+        || findProgress(shard.getShard(), shard.getMove().getAssignmentId())
+            .filter(ReplicaProgress::isReady)
+            .isPresent();
+  }
+
+  private Optional<ReplicaProgress> findProgress(int shard, long assignmentId) {
+    return Optional.ofNullable(replicas.findReplica(shard))
+        .map(replica -> replica.group().getProgress())
+        .filter(progress -> progress.assignmentId() == assignmentId);
+  }
+
+  /** Gives up the kept replicas of {@link #copiedShards}, and waits for their successors. */
+  private CompletableFuture<Void> releaseCopiedShards() {
+    if (Collections.disjoint(keptShards, copiedShards)) {
+      return CompletableFuture.allOf();
+    }
+    mergeMap(newestPlacement.toMap(), copiedShards);
+    CompletableFuture<Void> opening = new CompletableFuture<>();
+    pollOpening(opening, MAX_OPENING_POLL_COUNT);
+    return opening;
+  }
+
+  private void pollOpening(CompletableFuture<Void> opening, int remainingPollCount) {
+    if (remainingPollCount == 0 || !replicas.hasClosingReplicas()) {
+      opening.complete(null);
+    } else {
+      loop.schedule(OPENING_POLL_INTERVAL, () -> pollOpening(opening, remainingPollCount - 1));
+    }
   }
 
   /** Stops opening and removing replicas. */
@@ -146,9 +220,10 @@ final class PlacementService implements AutoCloseable {
 
   /** A node that cannot store the map reports its old one, so that it does not count as silent. */
   private NodeReport synchronizeMap(SyncPlacementRequest request) {
-    if (mergeMap(request.getMap(), request.getReleasedShardsList())
-        && (request.hasMap()
-            || request.getRevision() == storedPlacement.getPlacement().getRevision())) {
+    copiedShards = request.getCopiedShardsList();
+    // A request without a map says nothing of the entries that this node lacks.
+    if ((request.hasMap() || request.getRevision() == storedPlacement.getPlacement().getRevision())
+        && mergeMap(request.getMap(), request.getReleasedShardsList())) {
       lookup.markComplete();
       hasCoordinatorMap = true;
     }
@@ -156,20 +231,16 @@ final class PlacementService implements AutoCloseable {
   }
 
   /** The coordinator polls no drained node, and a peer's map can precede the drain's end. */
-  private boolean mayHaveMissedItsDrain() {
-    return !hasCoordinatorMap && !keptShards.isEmpty() && !isDrained();
+  private boolean needsNewerMap() {
+    return !hasCoordinatorMap
+        && (!keptShards.isEmpty() || findMissingShard().isPresent())
+        && !isDrained();
   }
 
   /** Merges a map of the lookup. It releases no shard, because it may be a restored peer's. */
   private boolean mergeFoundMap(PlacementMap map) {
-    if (hasCoordinatorMap) {
-      return false;
-    }
-    List<Integer> earlierShards = keptShards;
-    boolean isStored = mergeMap(map, /* releasedShards= */ List.of());
-    keptShards =
-        Stream.concat(earlierShards.stream(), keptShards.stream()).distinct().sorted().toList();
-    return isStored;
+    return !hasCoordinatorMap
+        && mergeMap(newestPlacement.merge(map).toMap(), /* releasedShards= */ List.of());
   }
 
   /** Returns false if the map cannot be stored. */
@@ -177,12 +248,13 @@ final class PlacementService implements AutoCloseable {
     PlacementMap.Builder accepted = map.toBuilder().clearShards();
     List<Integer> kept = new ArrayList<>();
     for (ShardPlacement shard : map.getShardsList()) {
-      if (endsUnnoticedAssignment(shard) && !releasedShards.contains(shard.getShard())) {
+      if (removesLog(shard) && !releasedShards.contains(shard.getShard())) {
         kept.add(shard.getShard());
       } else {
         accepted.addShards(shard);
       }
     }
+    newestPlacement = storedPlacement.getPlacement().merge(map);
     keptShards = kept;
     try {
       if (storedPlacement.mergeMap(accepted.build())) {
@@ -200,18 +272,16 @@ final class PlacementService implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code next} ends this node's assignment to a slot in a move that the node has
-   * missed, even if the shard has since returned. The disk may then be a restored backup, with the
-   * only copy of the shard.
+   * Returns whether {@code next} ends this node's assignment to a slot of which it has a log, even
+   * if the shard has since returned. That log may be the only copy, as after a restore.
    */
-  private boolean endsUnnoticedAssignment(ShardPlacement next) {
+  private boolean removesLog(ShardPlacement next) {
     ShardPlacement current =
         storedPlacement.getPlacement().getShard(next.getStore(), next.getShard());
-    boolean knowsMove =
-        next.hasMove() && next.getMove().getAssignmentId() == current.getMove().getAssignmentId();
-    return replicas.findReplica(next.getShard()) != null
+    ShardReplica replica = replicas.findReplica(next.getShard());
+    return replica != null
+        && replica.group().getProgress().hasLog()
         && next.getVersion() > current.getVersion()
-        && !knowsMove
         && current.getSlotsList().stream()
             .anyMatch(
                 slot ->

@@ -119,12 +119,13 @@ public final class StoreNode implements NodeService {
     if (placementService.isDrained()) {
       return Optional.empty();
     }
+    Optional<String> placementReason = placementService.findUnreadyReason();
     return placementService
         .findKeptShards()
         .or(raftHost::findUnreadyReason)
         .or(this::findSuspendedShard)
         .or(this::findUnconfirmedShard)
-        .or(placementService::findUnreadyReason);
+        .or(() -> placementReason);
   }
 
   private Optional<String> findUnconfirmedShard() {

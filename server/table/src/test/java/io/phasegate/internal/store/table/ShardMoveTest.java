@@ -171,6 +171,10 @@ class ShardMoveTest extends SimulatedTableFixture {
         .setJoinToken(joinToken);
     shard.getSlotsBuilder(2).setNodeId(to.id()).setAssignmentId(assignmentId);
     waitForStatus(to, status -> status.getState() == ReplicaStatus.State.READY);
+
+    assertThat(findStatus(from)).as("the source's replica before its release").isPresent();
+    awaitResult(
+        sendMap(from, SyncPlacementRequest.newBuilder().addReleasedShards(shard.getShard())));
   }
 
   private ReplicaStatus waitForStatus(NodeConfig node, Predicate<ReplicaStatus> condition) {
@@ -198,10 +202,14 @@ class ShardMoveTest extends SimulatedTableFixture {
   }
 
   private CompletableFuture<NodeReport> sendMap(NodeConfig node) {
+    return sendMap(node, SyncPlacementRequest.newBuilder());
+  }
+
+  private CompletableFuture<NodeReport> sendMap(
+      NodeConfig node, SyncPlacementRequest.Builder request) {
     return channels
         .getChannel(node.address())
-        .call(
-            PlacementMethods.SYNC, SyncPlacementRequest.newBuilder().setMap(map).build(), TIMEOUT);
+        .call(PlacementMethods.SYNC, request.setMap(map).build(), TIMEOUT);
   }
 
   private List<String> listDirectories(NodeConfig node) {

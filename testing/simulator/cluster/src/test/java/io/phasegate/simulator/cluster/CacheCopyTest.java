@@ -223,6 +223,23 @@ class CacheCopyTest extends AccountFixture {
   }
 
   @Test
+  void restartedReplicaWaitsForRunningPeerThatRejectsTheCoordinatorToo() {
+    setEntries();
+    for (String host :
+        List.of("cache-1", "cache-2", "coordinator-1", "coordinator-2", "coordinator-3")) {
+      simulation.getNetwork().rejectTraffic(host, "cache-3");
+      simulation.getNetwork().rejectTraffic("cache-3", host);
+    }
+    cluster.getNode("cache-2").restart();
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getNode("cache-2").isReady()).isFalse();
+
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setInstance("cache-3")));
+    simulation.runUntil(cluster.getNode("cache-2")::isReady, Duration.ofSeconds(5));
+  }
+
+  @Test
   void restartedReplicaWithStoppedPeerKeepsServingWhenCoordinatorIsLost() {
     cluster.getNode("cache-3").getProcess().kill();
     restartNode("cache-2");
@@ -295,6 +312,21 @@ class CacheCopyTest extends AccountFixture {
     assertThatThrownBy(() -> runReplaceCommand("cache-2", "new-2"))
         .hasMessageContaining("has nodeId=cache-3 at address=new-3:7000");
     assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void refusesLastReplacementThatHasCopiedFromOtherWaitingReplacements() {
+    setEntries();
+    Map<String, String> hosts = Map.of("cache-1", "new-1", "cache-2", "new-2", "cache-3", "new-3");
+    List.of("cache-1", "cache-2", "cache-3").forEach(nodeId -> startReplacement(nodeId, hosts));
+    simulation.runFor(Duration.ofSeconds(5));
+    for (int number = 1; number <= 2; number++) {
+      replaceReplica("cache-" + number, "other-" + number);
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThatThrownBy(() -> runReplaceCommand("cache-3", "new-3"))
+        .hasMessageContaining("has copied from nodes outside the group");
   }
 
   @Test

@@ -100,13 +100,137 @@ class CacheRepairTest extends MoveFixture {
             cluster.getStatus().getPlacementsList().stream()
                 .anyMatch(store -> store.getMovesCount() > 0));
     simulation.runFor(Duration.ofMillis(100));
-
     cluster.getNode(cluster.getStatus().getLeaderNodeId()).restart();
     simulation.getNetwork().healPartitions();
+
     waitForReplacements(1);
 
     loseMachine("cache-2");
     checkEntry();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedNodeIsReadyOnlyAfterItsSuccessorsCopy(boolean isFormerSpare) {
+    if (isFormerSpare) {
+      replaceHolder("cache-1");
+    }
+    SimulatedNode former = getHolder();
+    List.of("cache-4", "cache-5", "cache-6")
+        .forEach(
+            spare -> simulation.getNetwork().partitionHosts(List.of(spare), List.of("cache-3")));
+    replaceHolder(former.getId());
+
+    former.restart();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(former.findUnreadyReason().orElseThrow()).contains("nodeId=cache-1", "yet to copy");
+
+    simulation.getNetwork().healPartitions();
+    simulation.runUntil(former::isReady, Duration.ofSeconds(10));
+    cluster.getNode("cache-2").restart();
+    checkEntry();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void silentReplicaIsKeptWhileARestartedPeerNeedsIt(boolean isPaused) {
+    if (isPaused) {
+      cluster.getNode("cache-1").getProcess().pause();
+    } else {
+      isolateNode("cache-1");
+    }
+    cluster.getNode("cache-2").restart();
+
+    simulation.runFor(REPAIR_DELAY.plusMinutes(1));
+
+    assertThat(getReplacedAddresses()).isEmpty();
+    assertThat(cluster.getStatus().getPlacements(2).getWaitReasonsList())
+        .singleElement()
+        .asString()
+        .contains("nodeId=cache-1 is not replaced", "evict --host cache-1");
+    cluster.getNode("cache-1").getProcess().resume();
+    simulation.getNetwork().healPartitions();
+    waitUntil(cluster.getNode("cache-2")::isReady);
+    checkEntry();
+  }
+
+  @Test
+  void secondSpareReplacesTheEvictedPeerForWhichTheFirstWaits() {
+    List.of("cache-4", "cache-5", "cache-6")
+        .forEach(
+            spare -> simulation.getNetwork().partitionHosts(List.of(spare), List.of("cache-2")));
+    replaceHolder("cache-1");
+
+    loseMachine("cache-2");
+    evictNode("cache-2");
+
+    waitForReplacements(2);
+  }
+
+  @Test
+  void replacedSpareBecomesASpareAgain() {
+    List.of("cache-4", "cache-5", "cache-6")
+        .forEach(
+            spare -> simulation.getNetwork().partitionHosts(List.of(spare), List.of("cache-3")));
+    replaceHolder("cache-1");
+    SimulatedNode first = getHolder();
+    first.getProcess().pause();
+    simulation.runFor(REPAIR_DELAY.plusSeconds(10));
+    SimulatedNode second = getHolder();
+    assertThat(second).isNotSameAs(first);
+
+    first.getProcess().resume();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getStatus().getCommittedState().getCacheReplicaMap().getGeneration())
+        .isEqualTo(2);
+
+    simulation.getNetwork().healPartitions();
+    waitForMoves();
+    for (int number = 2; number <= 3; number++) {
+      loseMachine("cache-" + number);
+      evictNode("cache-" + number);
+      waitForReplacements(number);
+    }
+    assertThat(getReplacedAddresses()).containsValue(first.getAddress().toString());
+    checkEntry();
+  }
+
+  @Test
+  void evictionOfTheLostHostDoesNotMarkItsReplacement() {
+    loseMachine("cache-1");
+    simulation.runFor(REPAIR_DELAY);
+    waitForReplacements(1);
+    SimulatedNode spare = getHolder();
+    evictHost("cache-1");
+
+    spare.getProcess().pause();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(getHolder()).isSameAs(spare);
+
+    spare.getProcess().kill();
+    evictHost(spare.getId());
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getHolder()).isNotSameAs(spare);
+  }
+
+  @Test
+  void rollbackEndsWithoutASilentReplica() {
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    isolateNode("cache-3");
+
+    cluster.rollBackChange(FORMAT);
+    simulation.runFor(Duration.ofSeconds(25));
+    assertThat(getPhase()).isEqualTo(Phase.ROLLED_BACK);
+
+    simulation.getNetwork().healPartitions();
+    simulation.runFor(Duration.ofSeconds(10));
+    loseMachine("cache-1");
+    assertThat(
+            simulation
+                .awaitResult(new Worker<>(OLD_BUILD).client.getCache(OLD_BUILD).getAsync("key"))
+                .getOrThrow())
+        .contains(new PaymentV1(PAYMENT.account(), PAYMENT.amount()));
   }
 
   @Test
@@ -120,6 +244,24 @@ class CacheRepairTest extends MoveFixture {
         .singleElement()
         .asString()
         .contains("2 of 6");
+  }
+
+  /** Ends the node on {@code host}, and returns when a spare runs as cache-1. */
+  private void replaceHolder(String host) {
+    cluster.getNode(host).getProcess().kill();
+    evictNode("cache-1");
+    waitUntil(() -> !getHolder().getId().equals(host));
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  private SimulatedNode getHolder() {
+    return cluster.getNode(
+        Address.parse(getReplacedAddresses().getOrDefault("cache-1", "cache-1:7000")).host());
+  }
+
+  private void evictHost(String host) {
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setHost(host)));
   }
 
   private void waitForReplacements(int count) {

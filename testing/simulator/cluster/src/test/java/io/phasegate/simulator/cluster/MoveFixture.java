@@ -24,8 +24,12 @@ abstract class MoveFixture extends RecoveryFixture {
   static final List<String> ADDED_NODE_IDS = listNodeIds(4, 6);
 
   MoveFixture(int relayCount) {
+    this(/* seed= */ 1, relayCount, REPAIR_DELAY);
+  }
+
+  MoveFixture(long seed, int relayCount, Duration repairDelay) {
     super(
-        /* seed= */ 1,
+        seed,
         new ClusterOptions(
                 3,
                 kind -> 3,
@@ -34,7 +38,7 @@ abstract class MoveFixture extends RecoveryFixture {
                 RaftOptions.DEFAULT,
                 (nodeId, term) -> {})
             .withMinStagedRecordCount(1)
-            .withAddedNodes(kind -> 3, REPAIR_DELAY));
+            .withAddedNodes(kind -> 3, repairDelay));
     simulation.runFor(Duration.ofSeconds(2));
   }
 

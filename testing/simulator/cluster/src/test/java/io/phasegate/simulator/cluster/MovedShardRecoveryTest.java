@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores and empties disks after replicas have moved. */
 class MovedShardRecoveryTest extends MoveFixture {
@@ -64,6 +65,84 @@ class MovedShardRecoveryTest extends MoveFixture {
     waitUntil(
         () -> getShard("table-3", 0).getVersion() > 0 && cluster.getNode("table-3").isReady());
     checkBalances(worker, 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table-", "queue-"})
+  void machinesOfReturnedShardsAreReplacedAtEachReadinessSignal(String prefix) {
+    worker.enqueuePayments(List.of(PAYMENT));
+    moveShards(INITIAL_NODE_IDS.toArray(String[]::new), ADDED_NODE_IDS.toArray(String[]::new));
+    moveShards(ADDED_NODE_IDS.toArray(String[]::new), INITIAL_NODE_IDS.toArray(String[]::new));
+
+    for (int number = 1; number <= 3; number++) {
+      SimulatedNode node = cluster.getNode(prefix + number);
+      node.restart(new SimulatedDisk());
+      simulation.runUntil(node::isReady, Duration.ofMinutes(1));
+    }
+
+    checkBalances(worker, 100);
+    assertThat(countPendingMessages("payments")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostMajorityOfReturnedShardsRecoversAfterTrust(boolean hasOldDisks) {
+    Map<String, SimulatedDisk> images = createAllImages("table");
+    moveShards(INITIAL_IDS, ADDED_IDS);
+    moveShards(ADDED_IDS, INITIAL_IDS);
+    writeBalances(worker, 200);
+    simulation.runFor(Duration.ofSeconds(1));
+    List<String> lostIds = List.of("table-1", "table-2");
+
+    lostIds.forEach(
+        id -> cluster.getNode(id).restart(hasOldDisks ? images.get(id) : new SimulatedDisk()));
+    simulation.runFor(Duration.ofSeconds(10));
+    lostIds.forEach(id -> trustDisk(id, /* startsEmpty= */ false));
+
+    checkBalances(worker, 200);
+  }
+
+  @Test
+  void trustReleasesNoReplicaWhoseSuccessorsAreAllEmpty() {
+    Map<String, SimulatedDisk> images = createAllImages("table");
+    moveShards(INITIAL_IDS, ADDED_IDS);
+    moveShards(ADDED_IDS, INITIAL_IDS);
+    restoreImages(images);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    trustDisk("table-1", /* startsEmpty= */ false);
+
+    assertThat(getShard("table-1", 0).getVersion()).isZero();
+  }
+
+  @Test
+  void emptiedNodeKeepsNoReplicaOfAShardWithoutAnyCopy() {
+    moveShards(new String[] {"table-1"}, new String[] {"table-4"});
+    List<String> nodeIds = List.of("table-1", "table-2", "table-3", "table-4");
+
+    nodeIds.forEach(id -> cluster.getNode(id).restart(new SimulatedDisk()));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    // `trust-disk --start-empty` needs the same placement on every node.
+    assertThat(nodeIds.stream().map(id -> getShard(id, 0)).distinct()).hasSize(1);
+  }
+
+  @Test
+  void emptiedSourceIsUnreadyWhileItIsFenced() {
+    createCoordinatorImagesInFencing();
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(1));
+    SimulatedNode source =
+        cluster.getNode(getShard("table-1", findFencedShard()).getMove().getSourceNodeId());
+    assertThat(source.isReady()).isTrue();
+
+    source.restart(new SimulatedDisk());
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(source.isReady()).isFalse();
+
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    waitForMoves();
+    waitUntil(source::isReady);
   }
 
   @Test
