@@ -13,9 +13,7 @@ Independent testers (models) and the authors of fixes noted these from the code,
 ## Built-in stores
 
 - If a built-in cache outlives two restores of one backup, a replica that restarts can get a lower start number than it had.
-- A former cache node that keeps running stays a member with the same instance name, so a crash of its replacement would not exclude that node.
 - After a queue node's clock was ahead, the queue's time stays ahead, so the downtime of a later restart of all its replicas does not count towards delays.
-- A cache replacement that completed an empty copy with other waiting replacements, and is not restarted after `cache replace` has refused one of them, can join as the last one while empty.
 - If a handler catches a step's refusal and then throws for another reason, that delivery uses no attempt.
 - One client's unread large responses make a node drop those of other clients.
 - Seen: 163 misses on a single cache node of 192 MB under overload. They are probably evictions, and were not traced.

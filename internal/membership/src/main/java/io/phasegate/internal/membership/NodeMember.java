@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,8 @@ public final class NodeMember implements AutoCloseable {
   private final LinkKeepalive keepalive;
   private final MemberSession session;
   private volatile Supplier<Optional<String>> unreadyReason = () -> Optional.of("starting");
+
+  private volatile LongSupplier replacedGeneration = () -> 0;
 
   private NodeMember(
       NodeContext context,
@@ -137,6 +140,11 @@ public final class NodeMember implements AutoCloseable {
     this.unreadyReason = unreadyReason;
   }
 
+  /** Reports the result of {@code replacedGeneration} in every later heartbeat. */
+  public void setReplacedGeneration(LongSupplier replacedGeneration) {
+    this.replacedGeneration = replacedGeneration;
+  }
+
   /**
    * Reports the latency of those {@code methods} that are registered, for the backfill's budget.
    */
@@ -220,6 +228,7 @@ public final class NodeMember implements AutoCloseable {
       latencies.drainTo(heartbeat);
       runQueue.drainTo(heartbeat);
       heartbeat.setUnreadyReason(unreadyReason.get().orElse(""));
+      heartbeat.setReplacedGeneration(replacedGeneration.getAsLong());
     }
   }
 }

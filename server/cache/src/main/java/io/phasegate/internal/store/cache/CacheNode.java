@@ -77,6 +77,7 @@ public final class CacheNode implements NodeService {
             });
     this.member = NodeMember.start(context, recovery::applyStart);
     member.setReadiness(this::findUnreadyReason);
+    member.setReplacedGeneration(successor::getReplacedGeneration);
   }
 
   /** Starts an empty replica, which answers once it has recovered its fence. */

@@ -37,8 +37,17 @@ final class SuccessorMonitor {
 
   /** Returns whether {@code replicaMap} has another node for this ID, or is about to. */
   boolean isReplaced(CacheReplicaMap replicaMap) {
-    return replicaMap.getReplacedNodeId().equals(node.id())
-        || (replicaMap.containsReplacedAddresses(node.id()) && !fence.isInMap(replicaMap));
+    return replicaMap.getReplacedNodeId().equals(node.id()) || hasSuccessor(replicaMap);
+  }
+
+  /** Returns the generation of the newest map if that has another node for this ID, or else 0. */
+  long getReplacedGeneration() {
+    CacheReplicaMap replicaMap = fence.getHighestReceivedFence().getCacheReplicaMap();
+    return hasSuccessor(replicaMap) ? replicaMap.getGeneration() : 0;
+  }
+
+  private boolean hasSuccessor(CacheReplicaMap replicaMap) {
+    return replicaMap.containsReplacedAddresses(node.id()) && !fence.isInMap(replicaMap);
   }
 
   /** Call only if {@link #isReplaced}. */

@@ -224,7 +224,7 @@ public final class LinkMonitor {
             .setId(lastCheckId)
             .setTimeoutMillis((int) timeoutMillis)
             .setMaxAgeMillis((int) MAX_AGE_MILLIS)
-            .addAllExcludedNodeIds(term.getState().getMembers().findExcludedNodeIds())
+            .addAllExcludedNodeIds(term.getReplacedMembers().findExcludedNodeIds())
             .addAllPausedNodeIds(listPausedNodeIds())
             .build();
     pollServers(lastCheckId);

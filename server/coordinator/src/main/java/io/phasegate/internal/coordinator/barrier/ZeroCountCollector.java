@@ -236,7 +236,7 @@ public final class ZeroCountCollector {
 
   private boolean isAwaitingShard(Tally tally) {
     long silenceStartNanos = term.getNowNanos() - SILENT_SHARD_TIMEOUT.toNanos();
-    Set<String> excludedNodeIds = term.getState().getMembers().findExcludedNodeIds();
+    Set<String> excludedNodeIds = term.getReplacedMembers().findExcludedNodeIds();
     boolean isRollback =
         tally.count.getVersion()
             > term.getState()

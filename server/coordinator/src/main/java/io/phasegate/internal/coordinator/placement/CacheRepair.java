@@ -10,7 +10,6 @@ import io.phasegate.internal.config.PlacementEntries;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.log.Operation;
 import io.phasegate.internal.coordinator.state.AuditLog;
-import io.phasegate.internal.coordinator.state.MemberRegistry;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.membership.DirectLinks;
 import io.phasegate.internal.protocol.AdminCommand;
@@ -182,11 +181,10 @@ final class CacheRepair {
 
   /** A silent replica may have its memory, from which an incomplete peer has yet to copy. */
   private Optional<String> findLossRisk(ObservedNode replica, long completePeerCount) {
-    MemberRegistry members = term.getState().getMembers();
     boolean hasEnded =
         replica.isTerminated()
-            || (members.findExcludedNodeIds().contains(replica.getId())
-                && !members.getPausedNodeIds().contains(replica.getId()));
+            || (term.getReplacedMembers().findExcludedNodeIds().contains(replica.getId())
+                && !term.getState().getMembers().getPausedNodeIds().contains(replica.getId()));
     return hasEnded || isMajority(completePeerCount)
         ? Optional.empty()
         : Optional.of(

@@ -56,7 +56,9 @@ public final class HealthMonitor {
   }
 
   public void recordHeartbeat(Member member, Heartbeat heartbeat) {
-    if (member.kind() == MemberKind.NODE && heartbeat.hasUnreadyReason()) {
+    if (member.kind() == MemberKind.NODE
+        && heartbeat.hasUnreadyReason()
+        && heartbeat.getReplacedGeneration() == 0) {
       unreadyReasonsByNodeId.put(member.identity().getInstance(), heartbeat.getUnreadyReason());
     }
   }
@@ -87,6 +89,7 @@ public final class HealthMonitor {
     // A restarted node has two sessions until the earlier one is evicted.
     Map<String, MemberStatus.Verdict> verdictsByNodeId =
         term.getState().getMembers().getNodes().stream()
+            .filter(member -> !term.getReplacedMembers().isReplaced(member))
             .collect(
                 Collectors.toMap(
                     member -> member.identity().getInstance(),

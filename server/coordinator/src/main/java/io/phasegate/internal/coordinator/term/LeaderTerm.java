@@ -28,6 +28,7 @@ public final class LeaderTerm implements Executor {
   private final EventLoop loop;
   private final CoordinatorState state;
   private final CommandLog log;
+  private final ReplacedMembers replacedMembers;
   private final List<Runnable> endListeners = new ArrayList<>();
   private Consumer<LogCommand.Builder> commandObserver = command -> {};
   private Runnable evaluator = () -> {};
@@ -41,10 +42,15 @@ public final class LeaderTerm implements Executor {
     this.loop = loop;
     this.state = state;
     this.log = log;
+    this.replacedMembers = new ReplacedMembers(state);
   }
 
   public CoordinatorState getState() {
     return state;
+  }
+
+  public ReplacedMembers getReplacedMembers() {
+    return replacedMembers;
   }
 
   public long getNowNanos() {

@@ -214,6 +214,20 @@ class CacheRepairTest extends MoveFixture {
   }
 
   @Test
+  void runningFormerNodeDoesNotMaskTheCrashOfItsReplacement() {
+    replaceHolder("cache-1");
+    cluster.getNode("cache-1").restart();
+    waitUntil(cluster.getNode("cache-1")::isReady);
+
+    getHolder().getProcess().kill();
+    cluster.startChange(FORMAT, 2);
+
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    assertThat(cluster.getStatus().getUnreadyNodesList().toString())
+        .contains("cache-1", "not running");
+  }
+
+  @Test
   void rollbackEndsWithoutASilentReplica() {
     cluster.startChange(FORMAT, 2);
     cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
