@@ -1,5 +1,6 @@
 package io.phasegate.rpc.netty;
 
+import io.netty.util.internal.PlatformDependent;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.protocol.ErrorCode;
@@ -18,11 +19,28 @@ final class AdmissionControl {
 
   private static final long MAX_BYTES = 128 << 20;
 
-  /** The requests of all connections may take this much, so that one leaves room for the others. */
-  private static final long MAX_SHARED_BYTES = MAX_BYTES * 3 / 2;
+  /** The heap, or the direct memory if that is smaller: a message passes through both. */
+  static final long PROCESS_MEMORY_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
 
+  private final long maxRequestBytes;
+
+  /** The requests of all connections may take this much, so that one leaves room for the others. */
+  private final long maxSharedBytes;
+
+  private final long maxResponseBytes;
   private final Map<Priority, AtomicLong> usedBytes = createCounters();
   private final Map<Priority, AtomicLong> queuedResponseBytes = createCounters();
+
+  /**
+   * Gives each priority at most a quarter of {@code memoryBytes}. A message that exceeds a limit by
+   * itself is admitted while no other is counted.
+   */
+  AdmissionControl(long memoryBytes) {
+    maxRequestBytes = Math.min(MAX_BYTES, memoryBytes / 8);
+    maxSharedBytes = maxRequestBytes * 3 / 2;
+    maxResponseBytes = Math.min(MAX_BYTES, memoryBytes / 16);
+  }
 
   private static Map<Priority, AtomicLong> createCounters() {
     Map<Priority, AtomicLong> counters = new EnumMap<>(Priority.class);
@@ -52,14 +70,16 @@ final class AdmissionControl {
             total.addAndGet(-requestBytes);
             own.addAndGet(-requestBytes);
           };
-      if (own.addAndGet(requestBytes) > 2 * (MAX_SHARED_BYTES - total.addAndGet(requestBytes))) {
+      long totalBytes = total.addAndGet(requestBytes);
+      if (own.addAndGet(requestBytes) > 2 * (maxSharedBytes - totalBytes)
+          && totalBytes > requestBytes) {
         release.run();
         throw new PhasegateException(
             ErrorCode.OVERLOADED,
             "this connection's requests of priority="
                 + priority
                 + " in progress exceed its share of maxBytes="
-                + MAX_BYTES);
+                + maxRequestBytes);
       }
       return release;
     }
@@ -70,7 +90,7 @@ final class AdmissionControl {
    */
   boolean tryQueueResponse(Priority priority, int responseBytes) {
     AtomicLong counter = Objects.requireNonNull(queuedResponseBytes.get(priority));
-    if (counter.addAndGet(responseBytes) > MAX_BYTES) {
+    if (counter.addAndGet(responseBytes) > Math.max(maxResponseBytes, responseBytes)) {
       counter.addAndGet(-responseBytes);
       return false;
     }

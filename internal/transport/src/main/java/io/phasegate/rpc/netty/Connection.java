@@ -11,6 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.internal.OutOfDirectMemoryError;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.rpc.BackgroundThreads;
 import io.phasegate.internal.rpc.LocalIdentity;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
 /** One end of a TCP connection: decodes frames and serves the requests among them. */
 class Connection extends ByteToMessageDecoder implements Peer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+  private static final int MAX_UNCOUNTED_BODY_BYTES = 16 << 10;
 
   final Channel channel;
   final FrameWriter writer;
@@ -55,6 +57,13 @@ class Connection extends ByteToMessageDecoder implements Peer {
   private boolean isClassified;
   private boolean isBulk;
   private boolean changingEventLoop;
+
+  /** Releases the memory of the large request that has partly arrived. */
+  private @Nullable Runnable releasePartialRequest;
+
+  /** The rest of a refused request, which is discarded as it arrives. */
+  private int discardedBytes;
+
   private volatile Set<Role> roles;
   private volatile @Nullable String localCloseReason;
 
@@ -100,6 +109,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   }
 
   private void decodeFrames(ByteBuf input) {
+    discardInput(input);
     try {
       while (localCloseReason == null
           && !changingEventLoop
@@ -107,8 +117,10 @@ class Connection extends ByteToMessageDecoder implements Peer {
           && input.readableBytes() >= Frame.HEADER_BYTES) {
         Frame.Header header = Frame.Header.parse(input);
         if (input.readableBytes() < Frame.HEADER_BYTES + header.bodyBytes()) {
+          admitPartialRequest(header, input);
           return;
         }
+        endPartialRequest();
         MessageBody body =
             new MessageBody(
                 ByteBufUtil.getBytes(
@@ -136,6 +148,42 @@ class Connection extends ByteToMessageDecoder implements Peer {
       writer.flush();
       closeWithError(e);
     }
+  }
+
+  /** Counts a large request before its body is buffered, or refuses it and discards the body. */
+  private void admitPartialRequest(Frame.Header header, ByteBuf input) {
+    if (header.type() != Frame.REQUEST
+        || header.bodyBytes() <= MAX_UNCOUNTED_BODY_BYTES
+        || releasePartialRequest != null) {
+      return;
+    }
+    try {
+      releasePartialRequest =
+          memoryShare.admitRequest(
+              authorizeRequest(header).method().priority(), header.bodyBytes());
+    } catch (PhasegateException e) {
+      discardedBytes = Frame.HEADER_BYTES + header.bodyBytes();
+      discardInput(input);
+      sendFailure(header, e);
+    }
+  }
+
+  private void endPartialRequest() {
+    if (releasePartialRequest != null) {
+      releasePartialRequest.run();
+      releasePartialRequest = null;
+    }
+  }
+
+  private void discardInput(ByteBuf input) {
+    int byteCount = Math.min(discardedBytes, input.readableBytes());
+    input.skipBytes(byteCount);
+    discardedBytes -= byteCount;
+  }
+
+  private RpcHandlers.Binding<?, ?> authorizeRequest(Frame.Header header) {
+    identityCheck.checkPeer();
+    return handlers.getAuthorizedBinding(header.methodId(), this);
   }
 
   /** Precedes the first request, so no task of this connection remains on the former loop. */
@@ -175,8 +223,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   private void handleRequest(Frame.Header header, MessageBody body) {
     readThrottle.paceRequest();
     try {
-      identityCheck.checkPeer();
-      RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
+      RpcHandlers.Binding<?, ?> binding = authorizeRequest(header);
       if (!isClassified && !admitFirstRequest(header, binding.method())) {
         return;
       }
@@ -256,9 +303,17 @@ class Connection extends ByteToMessageDecoder implements Peer {
             sendFailure(header, createOverloadFailure(header, replyBytes));
           } else {
             readThrottle.recordAcceptedRequest();
-            sendReply(header, reply);
+            sendResponse(header, reply);
           }
         });
+  }
+
+  private void sendResponse(Frame.Header header, Frame response) {
+    try {
+      sendReply(header, response);
+    } catch (OutOfDirectMemoryError e) {
+      sendFailure(header, createOverloadFailure(header, response.getSize()));
+    }
   }
 
   private void queueFailure(
@@ -344,6 +399,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
     if (!changingEventLoop) {
+      endPartialRequest();
       closeReason.complete(
           Objects.requireNonNullElse(localCloseReason, "closed by the remote process"));
     }

@@ -22,7 +22,7 @@ final class FrameWriter {
       new WriteBufferWaterMark(32 << 10, 64 << 10);
 
   static final long MAX_TOTAL_UNSENT_BYTES =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 3);
+      Math.min(256 << 20, AdmissionControl.PROCESS_MEMORY_BYTES / 4);
   private static final AtomicLong TOTAL_UNSENT_BYTES = new AtomicLong();
   private static final int BUFFER_BYTES = 8 << 10;
 
@@ -38,9 +38,12 @@ final class FrameWriter {
     this.channel = channel;
   }
 
-  /** Returns whether this connection is congested while the process has too many unsent bytes. */
+  /**
+   * Returns whether the process has too many unsent bytes to add a large frame. A connection that
+   * is not congested gets twice the limit, so a stalled reader does not refuse the others.
+   */
   boolean isOverloaded() {
-    return !channel.isWritable() && TOTAL_UNSENT_BYTES.get() > MAX_TOTAL_UNSENT_BYTES;
+    return TOTAL_UNSENT_BYTES.get() > (channel.isWritable() ? 2 : 1) * MAX_TOTAL_UNSENT_BYTES;
   }
 
   void writeFrame(Frame frame, int callId) {

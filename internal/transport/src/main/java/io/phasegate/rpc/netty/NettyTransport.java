@@ -220,7 +220,7 @@ public final class NettyTransport implements Transport {
   @Internal
   @Override
   public Listener listen(Address address, RpcHandlers handlers) {
-    AdmissionControl admissionControl = new AdmissionControl();
+    AdmissionControl admissionControl = new AdmissionControl(AdmissionControl.PROCESS_MEMORY_BYTES);
     HandshakeLimiter handshakeLimiter = new HandshakeLimiter();
     ConnectionLimiter connectionLimiter = limiterFactory.get();
     return bindSocket(

@@ -145,7 +145,11 @@ final class ReconnectingChannel implements RpcChannel {
   private void initializeConnection(Channel channel) {
     transport.addClientTls(channel);
     ClientConnection created =
-        new ClientConnection(channel, address, pushHandlers, new AdmissionControl());
+        new ClientConnection(
+            channel,
+            address,
+            pushHandlers,
+            new AdmissionControl(AdmissionControl.PROCESS_MEMORY_BYTES));
     channel.pipeline().addLast(created);
     created.writer.writeFrame(
         new Frame(Frame.HELLO, isBulk ? Frame.BULK_HELLO_ID : 0, transport.getIdentity().cluster()),

@@ -41,6 +41,18 @@ class FrameWriterTest {
   }
 
   @Test
+  void idleConnectionIsOverloadedOnlyAtTwiceTheLimit() {
+    FrameWriter idle = new FrameWriter(new EmbeddedChannel());
+    while (channels.size() < 2 * (FrameWriter.MAX_TOTAL_UNSENT_BYTES >> 20) - 1) {
+      openStalledChannel();
+    }
+    assertThat(idle.isOverloaded()).isFalse();
+
+    openStalledChannel();
+    assertThat(idle.isOverloaded()).isTrue();
+  }
+
+  @Test
   void backgroundThreadSendsSlicesThatNoOtherFrameDivides() throws Exception {
     Frame small = new Frame(Frame.ONE_WAY, 2, Empty.getDefaultInstance());
     List<Integer> sliceSizes = new ArrayList<>();

@@ -94,6 +94,41 @@ class NettyTransportTest extends TransportFixture {
   }
 
   @Test
+  void refusesRequestBeforeItsBodyArrivesAndReleasesThoseOfClosedConnections() throws IOException {
+    byte[] body = StringValue.of("x".repeat(60 << 20)).toByteArray();
+    byte[] header = createFrame(Frame.WIRE_VERSION, Frame.REQUEST, 1, body.length, new byte[0]);
+    byte[] emptyRequest = createFrame(Frame.WIRE_VERSION, Frame.REQUEST, 1, 0, new byte[0]);
+    try (Socket first = openSocket();
+        Socket second = openSocket();
+        Socket third = openSocket()) {
+      for (Socket socket : List.of(first, second)) {
+        // The server decodes both frames in one pass, and then answers the first.
+        socket
+            .getOutputStream()
+            .write(
+                ByteBuffer.allocate(2 * Frame.HEADER_BYTES).put(emptyRequest).put(header).array());
+        assertThat(socket.getInputStream().readNBytes(Frame.HEADER_BYTES)[1])
+            .isEqualTo(Frame.RESPONSE);
+      }
+
+      third.getOutputStream().write(header);
+      assertThat(readFailure(third)).contains("exceed its share");
+      third.getOutputStream().write(body);
+      third.getOutputStream().write(emptyRequest);
+      assertThat(third.getInputStream().readNBytes(Frame.HEADER_BYTES)[1])
+          .isEqualTo(Frame.RESPONSE);
+
+      first.shutdownOutput();
+      assertThat(first.getInputStream().read()).isEqualTo(-1);
+      assertServing(channel);
+      third.getOutputStream().write(header);
+      third.getOutputStream().write(body);
+      assertThat(third.getInputStream().readNBytes(Frame.HEADER_BYTES)[1])
+          .isEqualTo(Frame.RESPONSE);
+    }
+  }
+
+  @Test
   void refusesReadsWhoseResponsesExceedMemoryLimit() {
     RpcMethod<StringValue, StringValue> read =
         createMethod(2, Priority.FOREGROUND, Role.APPLICATION);
@@ -256,10 +291,14 @@ class NettyTransportTest extends TransportFixture {
   private String readFailure(byte[] frame) throws IOException {
     try (Socket socket = openSocket()) {
       socket.getOutputStream().write(frame);
-      DataInputStream input = new DataInputStream(socket.getInputStream());
-      assertThat(input.readNBytes(8)[1]).isEqualTo(Frame.FAILURE);
-      return Failure.parseFrom(input.readNBytes(input.readInt())).getMessage();
+      return readFailure(socket);
     }
+  }
+
+  private static String readFailure(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    assertThat(input.readNBytes(8)[1]).isEqualTo(Frame.FAILURE);
+    return Failure.parseFrom(input.readNBytes(input.readInt())).getMessage();
   }
 
   private static byte[] createFrame(

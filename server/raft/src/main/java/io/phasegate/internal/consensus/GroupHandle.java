@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /** Passes the requests of a replica's user to its queues. Thread-safe. */
 final class GroupHandle<R> implements RaftGroup<R> {
@@ -112,14 +114,31 @@ final class GroupHandle<R> implements RaftGroup<R> {
   }
 
   @Override
-  public <T> CompletableFuture<T> readSpeculatively(Supplier<T> query) {
+  public <T> CompletableFuture<T> readSpeculatively(Supplier<T> query, ToIntFunction<T> getSize) {
     int term = role.getServingTerm();
     if (term == 0) {
       return requests.addRead(query);
     }
     CompletableFuture<Boolean> verification = termVerifier.verifyTerm(term);
-    CompletableFuture<T> speculation = requests.addConfirmedRead(query);
-    return verification.thenCompose(confirmed -> confirmed ? speculation : requests.addRead(query));
+    Semaphore freeBytes = group.host().speculationBytes();
+    CompletableFuture<Optional<T>> speculation =
+        requests.addConfirmedRead(
+            () ->
+                Optional.of(query.get())
+                    .filter(result -> freeBytes.tryAcquire(getSize.applyAsInt(result))));
+    return verification.thenCompose(
+        confirmed -> {
+          speculation.thenAccept(
+              result -> result.ifPresent(value -> freeBytes.release(getSize.applyAsInt(value))));
+          if (!confirmed) {
+            return requests.addRead(query);
+          }
+          return speculation.thenCompose(
+              result ->
+                  result
+                      .map(CompletableFuture::completedFuture)
+                      .orElseGet(() -> requests.addConfirmedRead(query)));
+        });
   }
 
   @Override

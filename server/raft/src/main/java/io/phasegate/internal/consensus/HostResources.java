@@ -17,6 +17,7 @@ import java.util.concurrent.Semaphore;
  * @param snapshotChannels connections of their own, so that chunks and attachments do not delay
  *     appends
  * @param downloadPermits limits the concurrent snapshot downloads
+ * @param speculationBytes limits the results that {@link RaftGroup#readSpeculatively} holds
  * @param confirmedGroupIds the groups for which {@link RaftGroup#isStartConfirmed} holds
  * @param releaseOffsetNanos the result of {@link EntryPacer#computeOffsetNanos}
  */
@@ -36,6 +37,7 @@ record HostResources(
     WorkerPool attachmentPool,
     ChannelPool snapshotChannels,
     Semaphore downloadPermits,
+    Semaphore speculationBytes,
     TransferLimiter transferLimiter,
     PendingBytes pendingBytes,
     CommandOverlap commandOverlap,

@@ -7,6 +7,7 @@ import io.phasegate.internal.rpc.Priority;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * The local replica of one group. Thread-safe. Futures succeed on the group's loop. They fail with
@@ -47,8 +48,11 @@ public interface RaftGroup<R> {
   /**
    * Like {@link #readLinearizable}, but runs {@code query} while the peers are asked. It must have
    * no side effect: it can run on a deposed leader, whose result is discarded, and then run again.
+   * It also runs again if the node has no memory to hold its result until the peers answer.
+   *
+   * @param getSize returns the bytes that a result holds
    */
-  <T> CompletableFuture<T> readSpeculatively(Supplier<T> query);
+  <T> CompletableFuture<T> readSpeculatively(Supplier<T> query, ToIntFunction<T> getSize);
 
   /** Like {@link #readLinearizable}, but asks no peer, so a deposed leader can answer. */
   <T> CompletableFuture<T> readUnconfirmed(Supplier<T> query);

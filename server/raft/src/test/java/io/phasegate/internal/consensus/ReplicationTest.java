@@ -86,10 +86,33 @@ final class ReplicationTest {
     AtomicInteger runCount = new AtomicInteger();
 
     CompletableFuture<Integer> read =
-        cluster.getGroup(0).readSpeculatively(runCount::incrementAndGet);
+        cluster.getGroup(0).readSpeculatively(runCount::incrementAndGet, result -> Integer.BYTES);
 
     assertThat(awaitFailure(read).getCode()).isEqualTo(ErrorCode.NOT_LEADER);
     assertThat(runCount).hasValue(1);
+  }
+
+  @Test
+  void holdsOnlyEightMebibytesOfSpeculativeResultsAndRepeatsTheOtherReads() {
+    for (int round = 0; round < 2; round++) {
+      AtomicInteger runCount = new AtomicInteger();
+
+      List<Integer> results =
+          IntStream.range(0, 20)
+              .mapToObj(
+                  index ->
+                      cluster
+                          .getGroup(0)
+                          .readSpeculatively(runCount::incrementAndGet, result -> 1 << 20))
+              .toList()
+              .stream()
+              .map(simulation::awaitResult)
+              .toList();
+
+      assertThat(results.subList(0, 8)).containsExactly(1, 2, 3, 4, 5, 6, 7, 8);
+      assertThat(results.subList(8, 20)).allMatch(runNumber -> runNumber > 20);
+      assertThat(runCount).hasValue(32);
+    }
   }
 
   @Test
@@ -106,7 +129,8 @@ final class ReplicationTest {
   @ValueSource(ints = {1, 2})
   void servesReadWithOnePausedFollower(int follower) {
     cluster.processes.get(follower).pause();
-    CompletableFuture<Integer> speculative = cluster.getGroup(0).readSpeculatively(() -> 2);
+    CompletableFuture<Integer> speculative =
+        cluster.getGroup(0).readSpeculatively(() -> 2, result -> Integer.BYTES);
 
     assertThat(simulation.awaitResult(cluster.getGroup(0).readLinearizable(() -> 1))).isEqualTo(1);
     assertThat(simulation.awaitResult(speculative)).isEqualTo(2);

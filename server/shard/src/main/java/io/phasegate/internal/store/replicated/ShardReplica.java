@@ -43,8 +43,9 @@ record ShardReplica(
   }
 
   /** See {@link RaftGroup#readSpeculatively}. */
-  <T> CompletableFuture<T> readSpeculatively(Function<ShardTransaction, T> query) {
-    return group.readSpeculatively(() -> runQuery(query));
+  <T extends MessageLite> CompletableFuture<T> readSpeculatively(
+      Function<ShardTransaction, T> query) {
+    return group.readSpeculatively(() -> runQuery(query), MessageLite::getSerializedSize);
   }
 
   /** Like {@link #read}, without the round trip to a peer, except to confirm a failure. */

@@ -1,0 +1,15 @@
+# Speculative read results exhausted the heap of a table node
+
+- **Found by** an independent tester (a model), and traced by another with a heap dump. Case: `reads-of-large-row-crash-table`. A regression of 0.4.0.
+- **Symptom.** 3,000 concurrent reads of a 500 kB row ended a node with 512 MiB. 465 of 476 MiB were results that waited for `GET_TERM`.
+- **Cause.** `readSpeculatively` read the row at once and held it until a peer had confirmed the term. The transport counts a response only after that, and a lagging I/O thread delays the confirmation without limit.
+  The transport's own limits were constants, which added up to 960 MiB on any heap, and it counted a request only once its whole body was buffered.
+- **Fix.**
+  - A node holds at most 8 MiB of speculative results. It drops a further one, and repeats that read after the confirmation.
+  - Each priority gets at most a quarter of the heap or the direct memory, whichever is smaller. From 2 GiB on, the limits are the former ones. A single message above a limit passes while no other is counted, so every stated size still works.
+  - A request above 16 KiB counts from its header on. If it is refused, its body is discarded as it arrives.
+  - Unsent data had no total limit, since each connection could add one more large response. At twice the limit no connection gets one.
+- **Rejected.** Speculating only for results under 4 KiB needs no counter, but reads every larger row twice, also with no load.
+- **Cost.** Two atomic operations for each `get`. In a flood, a row is read twice.
+- **Tests.** `ReplicationTest.holdsOnlyEightMebibytesOfSpeculativeResultsAndRepeatsTheOtherReads`, `AdmissionControlTest`, `NettyTransportTest.refusesRequestBeforeItsBodyArrivesAndReleasesThoseOfClosedConnections`, `FrameWriterTest.idleConnectionIsOverloadedOnlyAtTwiceTheLimit`.
+- **Not fixed.** A client with 4 GiB exited once with 1,920 cache reads of 1 MB in flight; it receives each value from three replicas, and counts calls, not bytes. One service's large reads still delay the others' calls.
