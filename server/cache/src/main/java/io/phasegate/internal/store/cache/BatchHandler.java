@@ -4,7 +4,6 @@ import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Counter;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.membership.SessionActivity;
-import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the commands of a batch, and reports their sessions to the coordinator. Thread-safe. */
 final class BatchHandler {
-  private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES / 2;
+  /** Each I/O thread holds up to four times a response on the heap, before it is counted. */
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
   private record Codec(CommandReader reader, ResponseWriter writer, EntryPrefetcher prefetcher) {}
 

@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.locks.StampedLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Allocates and reuses the chunks that hold entries. They lie outside the heap: a conversion
@@ -13,6 +15,11 @@ import java.util.concurrent.locks.StampedLock;
  */
 final class ChunkPool {
   static final int MAX_CHUNK_BYTES = 1 << 16;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChunkPool.class);
+
+  /** As with ExitOnOutOfMemoryError. */
+  private static final int OUT_OF_MEMORY_EXIT_CODE = 3;
+
   private static final int MIN_CHUNKS_PER_SEGMENT = 16;
   private static final int MAX_FREE_CHUNK_COUNT = 64;
 
@@ -29,9 +36,24 @@ final class ChunkPool {
    */
   ByteBuffer allocateChunk(int minBytes) {
     ByteBuffer chunk = minBytes > chunkBytes ? null : freeChunks.poll();
-    return chunk == null
-        ? ByteBuffer.allocateDirect(Math.max(minBytes, chunkBytes))
-        : chunk.clear();
+    return chunk == null ? allocateOrExit(Math.max(minBytes, chunkBytes)) : chunk.clear();
+  }
+
+  /**
+   * The caller is in the middle of a change to its segment, so the replica cannot continue. The
+   * JVM's ExitOnOutOfMemoryError does not cover direct memory.
+   */
+  private static ByteBuffer allocateOrExit(int byteCount) {
+    try {
+      return ByteBuffer.allocateDirect(byteCount);
+    } catch (OutOfMemoryError e) {
+      LOGGER.error(
+          "Exiting, because chunkBytes={} cannot be allocated; raise -XX:MaxDirectMemorySize or lower cache.options.maxMebibytes",
+          byteCount,
+          e);
+      Runtime.getRuntime().halt(OUT_OF_MEMORY_EXIT_CODE);
+      throw e;
+    }
   }
 
   void releaseChunk(ByteBuffer chunk) {

@@ -17,7 +17,9 @@ record MemoryLayout(int segmentCount, long segmentBytes, long maxSegmentEntryCou
   /** A segment holds several entries of the largest size. */
   private static final long MIN_SEGMENT_BYTES = 8L * Limits.MAX_ENVELOPE_BYTES;
 
-  private static final long NETWORK_BUFFER_BYTES = 32 << 20;
+  /** For the free chunks, and for those that segments allocate before they evict. */
+  private static final long SPARE_CHUNK_BYTES = 32 << 20;
+
   private static final int BYTES_PER_ORDER_SLOT = 4096;
   private static final int INDEX_BYTES_PER_ENTRY = 64;
 
@@ -28,8 +30,7 @@ record MemoryLayout(int segmentCount, long segmentBytes, long maxSegmentEntryCou
    * Divides {@code maxBytes}, or throws INVALID_ARGUMENT if the JVM's limits are too low for it.
    */
   static MemoryLayout create(long maxBytes, long maxHeapBytes, long maxDirectBytes) {
-    checkLimit(
-        maxBytes, "-XX:MaxDirectMemorySize=", maxDirectBytes, maxBytes + NETWORK_BUFFER_BYTES);
+    checkLimit(maxBytes, "-XX:MaxDirectMemorySize=", maxDirectBytes, maxBytes + SPARE_CHUNK_BYTES);
     long slotBytes =
         maxBytes / BYTES_PER_ORDER_SLOT * (RemovedOrders.SLOT_BYTES + Reservations.SLOT_BYTES);
     checkLimit(maxBytes, "-Xmx", maxHeapBytes, 3 * slotBytes);

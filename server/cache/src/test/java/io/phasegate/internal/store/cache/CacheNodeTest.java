@@ -25,6 +25,7 @@ import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -118,6 +119,21 @@ class CacheNodeTest extends CacheConformance {
     assertThat(packed.getRecordsList()).isEmpty();
     assertThat(StoredGroups.listRecords(packed)).hasSize(50).isEqualTo(parsed.getRecordsList());
     assertThat(countRecords()).containsOnlyKeys(2);
+  }
+
+  @Test
+  void refusesRestOfBatchOnceItsRepliesHaveFourMebibytes() {
+    raiseFence(1, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "x".repeat(500_000))));
+    EntryBatch.Builder batch = EntryBatch.newBuilder();
+    IntStream.range(0, 20)
+        .forEach(index -> batch.addCommands(createCommand(EntryCommand.Kind.READ)));
+
+    List<EntryReply> replies = awaitResult(store.runBatch(batch.build())).getRepliesList();
+
+    assertThat(replies.subList(0, 9)).allMatch(reply -> reply.getSerializedSize() > 500_000);
+    assertThat(replies.subList(9, 20))
+        .allMatch(reply -> reply.getFailure().getCode() == ErrorCode.OVERLOADED);
   }
 
   @Test
