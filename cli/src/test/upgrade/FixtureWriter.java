@@ -172,12 +172,15 @@ final class FixtureWriter {
     orders.enqueue(createOrder("leased")).getOrThrow();
     orders.enqueue(createOrder("debited")).getOrThrow();
     handledOrders.acquire(2);
+    // From release 0.4.0 on, a follow-up in the table's database does not pass through the outbox.
+    Semaphore stalledOrders =
+        Files.exists(Path.of("postgres")) && release.compareTo("0.4.0") >= 0 ? handledOrders : BLOCKED_CALLS;
     blockedMethod = "completePendingWork";
     orders.enqueue(createOrder("relayed")).getOrThrow();
-    BLOCKED_CALLS.acquire();
+    stalledOrders.acquire();
     blockedMethod = "enqueueMessages";
     orders.enqueue(createOrder("unrelayed")).getOrThrow();
-    BLOCKED_CALLS.acquire();
+    stalledOrders.acquire();
     client.getQueue(ORDER, "backlog").enqueue(createOrder("ready-v2")).getOrThrow();
     orders.enqueue(createOrder("delayed"), Duration.ofSeconds(10)).getOrThrow();
   }

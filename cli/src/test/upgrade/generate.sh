@@ -2,8 +2,8 @@
 # Usage: generate.sh CHECKOUT FIXTURE
 # Writes one archive of UpgradeTest with the nodes and client in CHECKOUT, which has an earlier release.
 # The poms of release 0.3.0 say 0.2.0, so change their version first.
-# FIXTURE is `stopped` or `killed` for the built-in stores, or `postgres`. Run as root, or as a user
-# who may run PostgreSQL.
+# FIXTURE is `stopped`, `killed` or `backup` for the built-in stores, or `postgres`. Run as root, or as
+# a user who may run PostgreSQL.
 set -euo pipefail
 checkout=$(realpath "$1")
 fixture=$2
@@ -102,6 +102,12 @@ timeout 5m java -cp "shop.jar:$class_path" io.phasegate.cli.FixtureWriter $signa
 stop_nodes.sh $signal
 
 files=(cluster.yaml revisions.txt data)
+if [[ $fixture == backup ]]; then
+  phasegate cluster up
+  phasegate backup backup
+  stop_nodes.sh $signal
+  files=(cluster.yaml revisions.txt backup)
+fi
 if [[ $fixture == postgres ]]; then
   # The lines that start with a backslash are commands of psql, which the test does not use.
   # An announcement in the dump could be read after the test has evicted its session.

@@ -41,7 +41,12 @@ final class UpgradeFixture implements AutoCloseable {
     } else {
       database = null;
     }
-    nodes = new TestCluster(Files.writeString(clusterFile, settings)).startAllNodes();
+    Files.writeString(clusterFile, settings);
+    if (Files.exists(directory.resolve("backup"))) {
+      CommandResult.runCommand("restore", directory.resolve("backup"), "--cluster", clusterFile)
+          .expectExitCode(ExitCode.SUCCESS);
+    }
+    nodes = new TestCluster(clusterFile).startAllNodes();
   }
 
   /** Returns "FORMAT ROW_INDEX REVISION STORED_VERSION" of each row, as that release read it. */

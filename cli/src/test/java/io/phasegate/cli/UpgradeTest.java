@@ -89,7 +89,11 @@ class UpgradeTest {
     "0.2.0, postgres",
     "0.3.0, stopped",
     "0.3.0, killed",
-    "0.3.0, postgres"
+    "0.3.0, postgres",
+    "0.4.0, stopped",
+    "0.4.0, killed",
+    "0.4.0, postgres",
+    "0.4.0, backup"
   })
   void keepsAllDataAndContinuesEachChange(String oldRelease, String fixtureName) throws Exception {
     try (UpgradeFixture opened = new UpgradeFixture(oldRelease, fixtureName, directory)) {
