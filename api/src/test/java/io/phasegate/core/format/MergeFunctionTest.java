@@ -71,4 +71,28 @@ class MergeFunctionTest {
                 .readAfterEdit(new Post(new ArrayList<>(), "read"), new OldPost(List.of("news"))))
         .isEqualTo(new Post(List.of("news"), "read"));
   }
+
+  @Test
+  void dropsOldFieldThatContradictsAWriteBesideMergeFunction() {
+    record OldBalance(long dollars, String kind, String fax) {}
+    record Balance(long signedDollars) {}
+    Format<OldBalance> oldBuild = Format.define("record", 1, JsonCodec.of(OldBalance.class));
+    Format<Balance> newBuild =
+        oldBuild.addVersion(
+            2,
+            JsonCodec.of(Balance.class),
+            Converter.<OldBalance, Balance>of(
+                    old -> new Balance("debit".equals(old.kind()) ? -old.dollars() : old.dollars()))
+                .withMerge((converted, previous) -> previous),
+            Converter.of(
+                balance ->
+                    new OldBalance(
+                        Math.abs(balance.signedDollars()),
+                        balance.signedDollars() < 0 ? "debit" : "credit",
+                        "")));
+    Envelope stored = oldBuild.encode(new OldBalance(0, "debit", "555"), States.ONLY_V1, null);
+
+    assertThat(oldBuild.decode(newBuild.encode(new Balance(25), States.ONLY_V1, stored)))
+        .isEqualTo(new OldBalance(25, "credit", "555"));
+  }
 }

@@ -38,7 +38,6 @@ final class WriteCheck {
   boolean isOverridden(Object payload) {
     return olderResidual.getFieldsCount() > 0
         && down.forward().merge == null
-        && down.backward().merge == null
         && Trial.runOrElse(
             () -> affectsRoundTrip(payload) && !readsBack(down.target().normalizeValue(payload)),
             false)
@@ -125,11 +124,13 @@ final class WriteCheck {
     return Trial.runOrElse(
         () -> {
           Object payload = createPayload(fields);
-          Set<List<String>> paths =
-              FieldPaths.listPaths(
-                  FieldDiff.findDifferencesByIndex(
-                      down.source().shape(), written, readValue(payload)));
-          paths.addAll(findReinterpretedPaths(payload));
+          Set<List<String>> paths = new HashSet<>(findReinterpretedPaths(payload));
+          if (!isReadByMergeFunction()) {
+            paths.addAll(
+                FieldPaths.listPaths(
+                    FieldDiff.findDifferencesByIndex(
+                        down.source().shape(), written, readValue(payload))));
+          }
           return paths;
         },
         Set.of(List.of()));
@@ -140,7 +141,13 @@ final class WriteCheck {
   }
 
   private boolean readsBack(Object payload) throws IOException {
-    return isEqual(written, readValue(payload)) && findReinterpretedPaths(payload).isEmpty();
+    return (isReadByMergeFunction() || isEqual(written, readValue(payload)))
+        && findReinterpretedPaths(payload).isEmpty();
+  }
+
+  /** The write then checks that function itself, but not what old code reads. */
+  private boolean isReadByMergeFunction() {
+    return down.backward().merge != null;
   }
 
   /**
