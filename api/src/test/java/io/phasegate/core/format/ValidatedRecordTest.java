@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Constructors or converters reject every generated sample. */
@@ -36,6 +37,20 @@ class ValidatedRecordTest {
   record BoxV1(List<ParcelV1> parcels) {}
 
   record Box(List<Parcel> parcels) {}
+
+  record Sku(String code, int size) {
+    Sku {
+      checkSku(code);
+    }
+  }
+
+  record StockV1(String code, int count) {}
+
+  record Stock(Sku sku, int count, String shelf) {}
+
+  record StoreV1(List<StockV1> stocks) {}
+
+  record Store(List<Stock> stocks) {}
 
   static Parcel convertUp(ParcelV1 old) {
     return new Parcel(
@@ -116,5 +131,33 @@ class ValidatedRecordTest {
                 new Box(List.of(parcel)),
                 List.of(new BoxV1(List.of(new ParcelV1("SKU-7", 4, "Al", "refunded"))))))
         .isEqualTo(new Box(List.of(new Parcel("SKU-7", 113, "Al", "fragile", Status.REFUNDED))));
+  }
+
+  @Test
+  void keepsFieldsOfElementsWhoseKeyIsAnObject() {
+    EditedChange<StoreV1, Store> stores =
+        EditedChange.create(
+            StoreV1.class,
+            JsonCodec.of(Store.class).withListKey("stocks", "sku"),
+            old ->
+                new Store(
+                    mapElements(
+                        old.stocks(),
+                        stock -> new Stock(new Sku(stock.code(), 0), stock.count(), null))),
+            store ->
+                new StoreV1(
+                    mapElements(
+                        store.stocks(), stock -> new StockV1(stock.sku().code(), stock.count()))));
+    IntFunction<Store> createStore =
+        count ->
+            new Store(
+                List.of(
+                    new Stock(new Sku("SKU-1", 5), count, "top"),
+                    new Stock(new Sku("SKU-2", 6), 2, "bottom")));
+    assertThat(
+            stores.readAfterEdits(
+                createStore.apply(1),
+                List.of(new StoreV1(List.of(new StockV1("SKU-1", 9), new StockV1("SKU-2", 2))))))
+        .isEqualTo(createStore.apply(9));
   }
 }

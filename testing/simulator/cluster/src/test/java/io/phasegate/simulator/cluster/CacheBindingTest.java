@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CacheBindingTest extends AccountFixture {
   private static final int KEY_COUNT = 100;
@@ -52,7 +53,10 @@ class CacheBindingTest extends AccountFixture {
   }
 
   @Test
-  void hitsEntryOfEarlierDeriveFunctionUntilItsRowChanges() {
+  @ExpectedToFail(
+      value = "the ID of a derived entry does not cover its function",
+      withExceptions = AssertionError.class)
+  void missesEntryOfEarlierDeriveFunction() {
     Application<AccountV1> first = startCachingApplication("first", OLD_BUILD);
     first.put("key", ROW).getOrThrow();
     simulation.awaitResult(
@@ -66,9 +70,6 @@ class CacheBindingTest extends AccountFixture {
             .client
             .getReadThroughCache(OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(200, ""));
 
-    assertThat(simulation.awaitResult(corrected.getAsync("key")).getOrThrow())
-        .contains(new AccountV1(100, ""));
-    first.put("key", ROW).getOrThrow();
     assertThat(simulation.awaitResult(corrected.getAsync("key")).getOrThrow())
         .contains(new AccountV1(200, ""));
   }
