@@ -15,6 +15,7 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ListDeadLettersRequest;
+import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReceivedMessage;
@@ -77,6 +78,37 @@ class PostgresQueueTest extends QueueConformance {
     assertFailure(
         getStore().enqueueMessages(added.setPartition(removed).setFirstProducerSequence(1).build()),
         ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  /** An outbox has such gaps if each transaction enqueues to two queues. */
+  @Test
+  void sharesCommitAmongRelayedMessagesWhoseSequencesHaveGaps() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(relayMessage(0));
+    List<CompletableFuture<Empty>> results;
+    try (Connection unused =
+        POSTGRES.database.beginTransaction(
+            "READ COMMITTED", "SELECT FROM phasegate.producers FOR UPDATE")) {
+      // Each even sequence twice.
+      results = IntStream.range(0, 100).mapToObj(index -> relayMessage(index - index % 2)).toList();
+    }
+    results.forEach(this::awaitResult);
+    assertThat(POSTGRES.database.executeSql("SELECT DISTINCT xmin::text FROM phasegate.messages"))
+        .hasSizeLessThan(25);
+
+    IntStream.range(0, 100).mapToObj(this::relayMessage).toList().forEach(this::awaitResult);
+
+    assertThat(getPayloads(receiveMessages(createReceive(1).setMaxCount(200))))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 100).mapToObj(Integer::toString).toList());
+    assertThat(POSTGRES.database.executeSql("SELECT accepted_sequences FROM phasegate.producers"))
+        .containsExactly("{[0,100)}");
+  }
+
+  private CompletableFuture<Empty> relayMessage(int sequence) {
+    ProducerId outbox = ProducerId.newBuilder().setOutboxId(0).build();
+    return getStore()
+        .enqueueMessages(createEnqueue(outbox, sequence, Integer.toString(sequence)).build());
   }
 
   @Test

@@ -75,7 +75,10 @@ final class DefaultQueue<T> extends Queue<T> {
                 long generation = Generations.getGenerationId(client.getRunner().getState());
                 return transaction.addMessage(
                     message::encodeMessage,
-                    position -> relay.relayFollowUp(generation, position, message));
+                    position ->
+                        client
+                            .getRelayLimiter()
+                            .submitRelay(() -> relay.relayFollowUp(generation, position, message)));
               } catch (PhasegateException e) {
                 return WriteResult.fromError(e);
               }

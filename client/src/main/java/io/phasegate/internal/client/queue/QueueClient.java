@@ -33,6 +33,7 @@ public final class QueueClient {
 
   private final OperationRunner runner;
   private final ConcurrencyLimiter fenceLimiter;
+  private final RelayLimiter relayLimiter;
   private final RowLocks rowLocks;
   private final SuspectIsolation suspectIsolation;
   private final Stores stores;
@@ -62,6 +63,7 @@ public final class QueueClient {
         new ConcurrencyLimiter(
             MAX_CONCURRENT_FENCE_COUNT,
             task -> runner.getEnvironment().schedule(Duration.ZERO, task));
+    this.relayLimiter = new RelayLimiter(runner.getApplicationExecutor());
     this.suspectIsolation = new SuspectIsolation(runner.getEnvironment());
     this.rowLocks = new RowLocks(runner.getEnvironment());
     this.stores = stores;
@@ -132,6 +134,10 @@ public final class QueueClient {
 
   ConcurrencyLimiter getFenceLimiter() {
     return fenceLimiter;
+  }
+
+  RelayLimiter getRelayLimiter() {
+    return relayLimiter;
   }
 
   SuspectIsolation getSuspectIsolation() {

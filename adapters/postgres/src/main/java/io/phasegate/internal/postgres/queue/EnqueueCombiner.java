@@ -7,17 +7,18 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the enqueues of a producer that arrive during its previous commit, for whose lock each
- * would otherwise wait in turn. Requests with consecutive sequences become one. Thread-safe.
+ * would otherwise wait in turn. Requests that differ only in their messages and sequences share one
+ * commit. The sequences can have gaps, because an outbox uses them for all queues. Thread-safe.
  */
 final class EnqueueCombiner {
   /** A stalled commit delays the later requests by at most this. */
@@ -30,10 +31,6 @@ final class EnqueueCombiner {
   private static final int MAX_REQUEST_COUNT = 128;
 
   private record Call(EnqueueRequest request, CompletableFuture<Empty> result) {
-    long getStart() {
-      return request.getFirstProducerSequence();
-    }
-
     void complete(Empty response, @Nullable Throwable error) {
       if (error == null) {
         result.complete(response);
@@ -41,20 +38,16 @@ final class EnqueueCombiner {
         result.completeExceptionally(error);
       }
     }
-
-    long getEnd() {
-      return getStart() + request.getEnvelopesCount();
-    }
   }
 
   private final Environment environment;
-  private final Function<EnqueueRequest, CompletableFuture<Empty>> sender;
+  private final Function<List<EnqueueRequest>, CompletableFuture<Empty>> sender;
 
   /** Has an entry during each commit. A key is a request without its messages and sequence. */
   private final Map<EnqueueRequest, List<Call>> waitingCalls = new HashMap<>();
 
   EnqueueCombiner(
-      Environment environment, Function<EnqueueRequest, CompletableFuture<Empty>> sender) {
+      Environment environment, Function<List<EnqueueRequest>, CompletableFuture<Empty>> sender) {
     this.environment = environment;
     this.sender = sender;
   }
@@ -63,7 +56,7 @@ final class EnqueueCombiner {
     if (request.getEnvelopesCount() == 0
         || request.getEnvelopesCount() > MAX_MESSAGE_COUNT
         || request.getSerializedSize() > MAX_REQUEST_BYTES) {
-      return sender.apply(request);
+      return sender.apply(List.of(request));
     }
     EnqueueRequest key = request.toBuilder().clearEnvelopes().clearFirstProducerSequence().build();
     Call call = new Call(request, new CompletableFuture<>());
@@ -82,14 +75,18 @@ final class EnqueueCombiner {
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
     ended.thenRun(environment.schedule(MAX_WAIT, () -> ended.complete(true))::cancel);
     CompletableFuture<?>[] results =
-        splitIntoRuns(calls).stream().map(this::sendRun).toArray(CompletableFuture<?>[]::new);
+        IntStream.iterate(0, start -> start < calls.size(), start -> start + MAX_REQUEST_COUNT)
+            .mapToObj(
+                start -> calls.subList(start, Math.min(calls.size(), start + MAX_REQUEST_COUNT)))
+            .map(this::sendBatch)
+            .toArray(CompletableFuture<?>[]::new);
     ended.thenRun(() -> sendWaitingCalls(key));
     CompletableFuture.allOf(results).whenComplete((unused, error) -> ended.complete(true));
   }
 
-  private CompletableFuture<Empty> sendRun(List<Call> run) {
-    CompletableFuture<Empty> result = sender.apply(combineRequests(run));
-    for (Call call : run) {
+  private CompletableFuture<Empty> sendBatch(List<Call> batch) {
+    CompletableFuture<Empty> result = sender.apply(batch.stream().map(Call::request).toList());
+    for (Call call : batch) {
       // A caller's callback can block, and must not delay the others.
       result.whenCompleteAsync(call::complete, environment.getApplicationExecutor());
     }
@@ -106,26 +103,5 @@ final class EnqueueCombiner {
       waitingCalls.put(key, new ArrayList<>());
     }
     sendCalls(key, calls);
-  }
-
-  private static List<List<Call>> splitIntoRuns(List<Call> calls) {
-    List<List<Call>> runs = new ArrayList<>();
-    List<Call> run = new ArrayList<>();
-    for (Call call : calls.stream().sorted(Comparator.comparingLong(Call::getStart)).toList()) {
-      if (run.isEmpty()
-          || run.size() == MAX_REQUEST_COUNT
-          || run.get(run.size() - 1).getEnd() != call.getStart()) {
-        run = new ArrayList<>();
-        runs.add(run);
-      }
-      run.add(call);
-    }
-    return runs;
-  }
-
-  private static EnqueueRequest combineRequests(List<Call> run) {
-    EnqueueRequest.Builder combined = run.get(0).request().toBuilder().clearEnvelopes();
-    run.forEach(call -> combined.addAllEnvelopes(call.request().getEnvelopesList()));
-    return combined.build();
   }
 }

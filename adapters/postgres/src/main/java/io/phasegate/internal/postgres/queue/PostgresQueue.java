@@ -93,15 +93,15 @@ public final class PostgresQueue extends PostgresStore implements QueueStore {
   public CompletableFuture<Empty> enqueueMessages(EnqueueRequest request) {
     // A lent connection is usable only on its caller's thread.
     return getConnections().hasCallerConnection()
-        ? commitMessages(request)
+        ? commitMessages(List.of(request))
         : combiner.enqueueMessages(request);
   }
 
-  private CompletableFuture<Empty> commitMessages(EnqueueRequest request) {
+  private CompletableFuture<Empty> commitMessages(List<EnqueueRequest> requests) {
     return callFenced(
         CallClass.FOREGROUND,
-        request.getHeader(),
-        session -> Producers.enqueueMessages(session, request));
+        requests.get(0).getHeader(),
+        session -> Producers.enqueueMessages(session, requests));
   }
 
   @Override

@@ -10,12 +10,17 @@ import io.phasegate.internal.postgres.store.FencedSession;
 import io.phasegate.internal.postgres.store.InputRows;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.StoreKind;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Enqueues messages, and deduplicates them by the sequences that each producer has used.
@@ -47,15 +52,18 @@ public final class Producers {
     return pipeline.commitQuery(insertion, row -> decodeId(row.getLong(1))).get(0);
   }
 
-  static Empty enqueueMessages(FencedSession session, EnqueueRequest request) throws SQLException {
-    QueueRules.checkRequest(request);
+  /** Commits {@code requests}, which differ only in their messages and sequences, at once. */
+  static Empty enqueueMessages(FencedSession session, List<EnqueueRequest> requests)
+      throws SQLException {
+    requests.forEach(QueueRules::checkRequest);
+    EnqueueRequest request = requests.get(0);
     QueuePartition partition = request.getPartition();
-    request
-        .getEnvelopesList()
+    SortedMap<Long, Envelope> envelopesBySequence = collectEnvelopes(requests);
+    envelopesBySequence
+        .values()
         .forEach(envelope -> session.checkWrite(partition.getFormat(), envelope));
     Pipeline pipeline = session.pipeline();
     long producerId = encodeId(request.getProducer());
-    long firstSequence = request.getFirstProducerSequence();
     if (request.getProducer().hasOutboxId()) {
       pipeline.addStatement(
           Sql.of(
@@ -92,25 +100,26 @@ public final class Producers {
             """
         WITH added AS (
           SELECT u.*, row_number() OVER (ORDER BY u.ordinality) AS sequence_offset
-          FROM phasegate.producers, $7
-          WHERE id = $8 AND NOT accepted_sequences @> ($2 + u.ordinality - 1)),
+          FROM phasegate.producers, $6
+          WHERE id = $7 AND NOT accepted_sequences @> u.producer_sequence),
         counter AS (
           UPDATE phasegate.partitions SET last_sequence = last_sequence + added_count
-          FROM (SELECT count(*) AS added_count FROM added) counted WHERE $9 AND added_count > 0
+          FROM (SELECT count(*) AS added_count FROM added) counted WHERE $8 AND added_count > 0
           RETURNING last_sequence - added_count AS previous_sequence)
         INSERT INTO phasegate.messages
           (producer_id, producer_sequence, sequence, format, queue, ready_at, payload, $1)
-        SELECT $8, $2 + u.ordinality - 1, (TABLE counter) + sequence_offset, $3, $4,
-          (SELECT phasegate.get_queue_time()) + $5 * interval '1 millisecond', u.payload, $6
+        SELECT $7, u.producer_sequence, (TABLE counter) + sequence_offset, $2, $3,
+          (SELECT phasegate.get_queue_time()) + $4 * interval '1 millisecond', u.payload, $5
         FROM added u ORDER BY u.ordinality
         """,
             InputRows.METADATA_NAMES,
-            firstSequence,
             partition.getFormat(),
             partition.getQueue(),
             request.getDelayMillis(),
             InputRows.METADATA_VALUES,
-            new InputRows<>(request.getEnvelopesList(), envelope -> envelope).toRelation(),
+            new InputRows<>(List.copyOf(envelopesBySequence.entrySet()), Map.Entry::getValue)
+                .addLongs("producer_sequence", Map.Entry::getKey)
+                .toRelation(),
             producerId,
             Sql.of(
                 "$1 AND $2",
@@ -119,11 +128,11 @@ public final class Producers {
     pipeline.addStatement(
         Sql.of(
             """
-        UPDATE phasegate.producers
-        SET accepted_sequences = accepted_sequences + int8multirange(int8range($1, $2)) WHERE id = $3
+        UPDATE phasegate.producers SET accepted_sequences = accepted_sequences
+          + (SELECT range_agg(int8range(sequence, sequence + 1)) FROM unnest($1) sequence)
+        WHERE id = $2
         """,
-            firstSequence,
-            firstSequence + request.getEnvelopesCount(),
+            Sql.bindLongs(envelopesBySequence.keySet()),
             producerId));
     try {
       pipeline.commit();
@@ -132,6 +141,18 @@ public final class Producers {
           ErrorCode.HISTORY_EXPIRED, SqlErrors.findFailedCondition(e).orElseThrow(() -> e));
     }
     return Empty.getDefaultInstance();
+  }
+
+  /** A sequence occurs twice after a retry, or if the sender and the maintenance both relay it. */
+  private static SortedMap<Long, Envelope> collectEnvelopes(List<EnqueueRequest> requests) {
+    SortedMap<Long, Envelope> envelopesBySequence = new TreeMap<>();
+    for (EnqueueRequest request : requests) {
+      for (int index = 0; index < request.getEnvelopesCount(); index++) {
+        envelopesBySequence.putIfAbsent(
+            request.getFirstProducerSequence() + index, request.getEnvelopes(index));
+      }
+    }
+    return envelopesBySequence;
   }
 
   /** The coordinator's heartbeats show whether the table store shares this database. */

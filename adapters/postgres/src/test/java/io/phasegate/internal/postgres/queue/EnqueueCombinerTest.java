@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EnqueueCombinerTest {
@@ -22,18 +23,32 @@ class EnqueueCombinerTest {
       new EnqueueCombiner(createEnvironment(), this::recordRequest);
 
   @Test
-  void combinesConsecutiveRequestsThatArriveDuringCommit() {
+  void combinesRequestsThatArriveDuringCommit() {
     List<CompletableFuture<Empty>> results =
         List.of(enqueue(0, 0), enqueue(2, 0), enqueue(1, 0), enqueue(3, 500), enqueue(4, 0));
-    assertThat(sentRequests).containsExactly("0:[0]", "3:[3]");
+    assertThat(sentRequests).containsExactly("[0]", "[3]");
 
     commits.get(0).complete(Empty.getDefaultInstance());
-    assertThat(sentRequests).containsExactly("0:[0]", "3:[3]", "1:[1, 2]", "4:[4]");
+    assertThat(sentRequests).containsExactly("[0]", "[3]", "[2, 1, 4]");
     commits.get(2).completeExceptionally(new IllegalStateException());
 
     assertThat(results.get(0)).isCompleted();
-    assertThat(results.subList(1, 3)).allMatch(CompletableFuture::isCompletedExceptionally);
-    assertThat(results.subList(3, 5)).noneMatch(CompletableFuture::isDone);
+    assertThat(List.of(results.get(1), results.get(2), results.get(4)))
+        .allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(results.get(3)).isNotDone();
+  }
+
+  @Test
+  void limitsRequestCountOfOneCommit() {
+    List<CompletableFuture<Empty>> results =
+        IntStream.range(0, 130).mapToObj(sequence -> enqueue(sequence, 0)).toList();
+
+    commits.get(0).complete(Empty.getDefaultInstance());
+    commits.get(1).complete(Empty.getDefaultInstance());
+
+    assertThat(sentRequests).hasSize(3).endsWith("[129]");
+    assertThat(results.subList(0, 129)).allMatch(CompletableFuture::isDone);
+    assertThat(results.get(129)).isNotDone();
   }
 
   @Test
@@ -45,24 +60,21 @@ class EnqueueCombinerTest {
     commits.forEach(commit -> commit.complete(Empty.getDefaultInstance()));
     enqueue(2, 0);
 
-    assertThat(sentRequests).containsExactly("0:[0]", "1:[1]", "2:[2]");
+    assertThat(sentRequests).containsExactly("[0]", "[1]", "[2]");
   }
 
-  /** The message's version identifies it. */
   private CompletableFuture<Empty> enqueue(int sequence, long delayMillis) {
     return combiner.enqueueMessages(
         EnqueueRequest.newBuilder()
             .setFirstProducerSequence(sequence)
             .setDelayMillis(delayMillis)
-            .addEnvelopes(Envelope.newBuilder().setVersion(sequence))
+            .addEnvelopes(Envelope.getDefaultInstance())
             .build());
   }
 
-  private CompletableFuture<Empty> recordRequest(EnqueueRequest request) {
+  private CompletableFuture<Empty> recordRequest(List<EnqueueRequest> requests) {
     sentRequests.add(
-        request.getFirstProducerSequence()
-            + ":"
-            + request.getEnvelopesList().stream().map(Envelope::getVersion).toList());
+        requests.stream().map(EnqueueRequest::getFirstProducerSequence).toList().toString());
     commits.add(new CompletableFuture<>());
     return commits.get(commits.size() - 1);
   }
