@@ -26,6 +26,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
@@ -41,6 +43,8 @@ class EnqueueHistoryTest {
   record OrderV2(long number) {}
 
   private static final int SENDER_COUNT = 6;
+  private static final int STAGE_COMMIT_COUNT = 200;
+  private static final int MAX_UNHANDLED_COUNT = 500;
   private static final Format<OrderV2> ORDER =
       Format.define("order", 1, JsonCodec.of(OrderV1.class))
           .addVersion(
@@ -56,6 +60,13 @@ class EnqueueHistoryTest {
   private final Map<String, Set<String>> contentsByMessageId = new ConcurrentHashMap<>();
   private final List<Future<?>> senders = new ArrayList<>();
   private volatile boolean stopped;
+
+  /**
+   * A committed transaction holds its permit until the queue "prompt" delivers its message. Senders
+   * are several times as fast as a consumer, so this keeps the final backlog within what a consumer
+   * has handled during the faults, on a machine of any speed.
+   */
+  private final Semaphore sendPermits = new Semaphore(MAX_UNHANDLED_COUNT);
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -95,6 +106,9 @@ class EnqueueHistoryTest {
             QueueConsumer unusedNew = startConsumer(newClient, "backlog", defineNewFormat())) {
           waitUntil(() -> isEmpty(cluster.server, "outbox") && isEmpty(queueServer, "messages"));
         }
+      } catch (AssertionError e) {
+        throw new AssertionError(
+            e.getMessage() + "; " + formatRowCounts(cluster.server, queueServer), e);
       } finally {
         stopped = true;
         threads.shutdown();
@@ -113,22 +127,31 @@ class EnqueueHistoryTest {
     waitForCommits();
     cluster.nodes.startNode("coordinator-1");
     assertThat(failureCount).hasValue(0);
-    cluster.server.restart();
+    crashUnderLoad(cluster.server);
     waitForCommits();
     cluster.nodes.runSuccessfully("start order --to 2 --contract-after 1ms");
     cluster.nodes.runSuccessfully("wait order --until stable");
     waitForCommits();
-    queueServer.restart();
+    crashUnderLoad(queueServer);
     waitForCommits();
   }
 
+  /** The further permits keep every sender in a transaction until the crash. */
+  private void crashUnderLoad(PostgresServer server) throws Exception {
+    sendPermits.release(STAGE_COMMIT_COUNT);
+    server.restart();
+  }
+
   private void waitForCommits() throws Exception {
-    int minCount = committedIds.size() + 200;
+    int minCount = committedIds.size() + STAGE_COMMIT_COUNT;
     waitUntil(() -> committedIds.size() >= minCount || senders.stream().anyMatch(Future::isDone));
   }
 
   private Void sendOrders(Phasegate client) throws InterruptedException {
     while (!stopped) {
+      if (!sendPermits.tryAcquire(100, TimeUnit.MILLISECONDS)) {
+        continue;
+      }
       long id = lastId.incrementAndGet();
       try (Connection connection = startTransaction(client)) {
         executeSql(connection, "INSERT INTO sent VALUES (" + id + ")");
@@ -146,8 +169,9 @@ class EnqueueHistoryTest {
         failureCount.incrementAndGet();
         System.err.println("failed transaction: " + e);
       }
-      // Bounds the backlog on a fast machine.
-      Thread.sleep(30);
+      if (!committedIds.contains(id)) {
+        sendPermits.release();
+      }
     }
     return null;
   }
@@ -165,9 +189,13 @@ class EnqueueHistoryTest {
   private void handleMessage(Phasegate client, String queue, Message<OrderV2> message)
       throws SQLException {
     String content = "('%s', %d)".formatted(queue, message.getValue().number());
-    contentsByMessageId
-        .computeIfAbsent(message.getId(), unused -> ConcurrentHashMap.newKeySet())
-        .add(content);
+    boolean isFirstDelivery =
+        contentsByMessageId
+            .computeIfAbsent(message.getId(), unused -> ConcurrentHashMap.newKeySet())
+            .add(content);
+    if (isFirstDelivery && queue.equals("prompt")) {
+      sendPermits.release();
+    }
     try (Connection connection = startTransaction(client)) {
       if (message.claimOnce()) {
         executeSql(connection, "INSERT INTO handled VALUES " + content);
@@ -196,8 +224,23 @@ class EnqueueHistoryTest {
   }
 
   private static boolean isEmpty(PostgresServer server, String table) throws SQLException {
+    return countRows(server, "phasegate." + table) == 0;
+  }
+
+  /** Distinguishes a slow drain from a loss: each sent row has two effects, stored or pending. */
+  private static String formatRowCounts(PostgresServer server, PostgresServer queueServer)
+      throws SQLException {
+    return "outboxCount=%d, messageCount=%d, handledCount=%d, sentCount=%d"
+        .formatted(
+            countRows(server, "phasegate.outbox"),
+            countRows(queueServer, "phasegate.messages"),
+            countRows(server, "handled"),
+            countRows(server, "sent"));
+  }
+
+  private static long countRows(PostgresServer server, String table) throws SQLException {
     try (Connection connection = DriverManager.getConnection(server.getUri())) {
-      return executeSql(connection, "SELECT 1 FROM phasegate." + table + " LIMIT 1").isEmpty();
+      return Long.parseLong(executeSql(connection, "SELECT count(*) FROM " + table).get(0));
     }
   }
 
