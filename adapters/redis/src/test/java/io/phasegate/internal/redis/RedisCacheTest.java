@@ -6,6 +6,7 @@ import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -49,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,12 @@ class RedisCacheTest extends CacheConformance {
   private static final int HISTORY_RECORD_COUNT = 32;
 
   private static final int MAX_HISTORY_RECORD_COUNT = 1_024;
+  private static final ConditionFactory POLLING =
+      await()
+          .pollInSameThread()
+          .pollDelay(Duration.ZERO)
+          .pollInterval(Duration.ofMillis(2))
+          .atMost(Duration.ofMinutes(1));
 
   @TempDir Path directory;
   private final SystemEnvironment environment = new SystemEnvironment();
@@ -77,8 +85,21 @@ class RedisCacheTest extends CacheConformance {
         RedisServer.INSTALL_HINT);
     server = startServer();
     peer = startServer();
-    store = openCache(server.getUri(), peer.getUri(), startServer().getUri());
-    IntStream.range(0, 3).forEach(shard -> restoreFence(shard, FleetState.getDefaultInstance()));
+    RedisServer secondPeer = startServer();
+    store = openCache(server.getUri(), peer.getUri(), secondPeer.getUri());
+    // A copy fails while a peer has no fence, and only the next restoreFence repeats it.
+    installFirstFence(0, server, /* expectedHealth= */ "which failed");
+    installFirstFence(1, peer, /* expectedHealth= */ "which failed");
+    installFirstFence(2, secondPeer, /* expectedHealth= */ "healthy");
+  }
+
+  /** Returns once the copy, the trim and the sweep have ended, so that no test races with them. */
+  private void installFirstFence(int shard, RedisServer target, String expectedHealth) {
+    restoreFence(shard, FleetState.getDefaultInstance());
+    for (String field : List.of("eviction_count", "incarnation_cursor")) {
+      waitUntilReplyEquals(target, "HEXISTS phasegate:v1:control " + field, ":1");
+    }
+    POLLING.untilAsserted(() -> assertThat(getHealth(shard)).contains(expectedHealth));
   }
 
   @AfterEach
@@ -106,7 +127,7 @@ class RedisCacheTest extends CacheConformance {
   @Override
   protected void restartReplica() {
     restartFromSnapshot();
-    restoreFence(0, createState(2, 1, 1));
+    restoreLostFence(createState(2, 1, 1));
   }
 
   @Override
@@ -129,7 +150,7 @@ class RedisCacheTest extends CacheConformance {
         store.raiseFence(RaiseFenceRequest.newBuilder().setState(createState(1, 1, 1)).build()),
         ErrorCode.UNAVAILABLE);
     assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
-    restoreFence(0, createState(2, 1, 1));
+    restoreLostFence(createState(2, 1, 1));
     assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
     assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
   }
@@ -247,7 +268,7 @@ class RedisCacheTest extends CacheConformance {
     awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
     assertThat(server.sendCommand("DEL phasegate:v1:control")).isEqualTo(":1");
     assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
-    restoreFence(0, createState(1, 1, 1));
+    restoreLostFence(createState(1, 1, 1));
     assertThat(awaitResult(sendRead(1, 1)).getRevision()).isZero();
   }
 
@@ -825,7 +846,7 @@ class RedisCacheTest extends CacheConformance {
   void provesMissedWriteAfterTrimWhileOneServerIsDown(String earlierEntry) throws Exception {
     FleetState state = createState(2, 1, 1);
     raiseAllFences(state);
-    waitUntilHealthContains(2, state, "healthy");
+    IntStream.range(1, 3).forEach(shard -> waitUntilHealthContains(shard, state, "healthy"));
     if (!earlierEntry.equals("never written")) {
       sendToShard(1, createWrite(1).setTtlMillis(3_600_000));
     }
@@ -1179,13 +1200,33 @@ class RedisCacheTest extends CacheConformance {
         attemptCount++) {
       restoreFence(shard, state);
       advanceTime(Duration.ofMillis(100));
-      health =
-          store
-              .checkHealth(shard)
-              .handle((unused, error) -> error == null ? "healthy" : error.toString())
-              .join();
+      health = getHealth(shard);
     }
     assertThat(health).contains(expectedText);
+  }
+
+  private String getHealth(int shard) {
+    return store
+        .checkHealth(shard)
+        .handle((unused, error) -> error == null ? "healthy" : error.toString())
+        .join();
+  }
+
+  /**
+   * If a peer takes over 500 ms to answer, shard 0 refuses absent keys until its copy has found
+   * that the peers hold none. This waits for that.
+   */
+  private void restoreLostFence(FleetState state) {
+    restoreFence(0, state);
+    waitUntilReplyEquals(
+        server,
+        "EVAL \"return redis.call('HGET', 'phasegate:v1:awaited', redis.call('HGET', 'phasegate:v1:control', 'incarnation')) == '1' and 1 or 0\" 0",
+        ":0");
+  }
+
+  private static void waitUntilReplyEquals(
+      RedisServer target, String command, String expectedReply) {
+    POLLING.until(() -> target.sendCommand(command), expectedReply::equals);
   }
 
   private static RaiseFenceRequest createFenceRequest(int shard, FleetState state) {
