@@ -148,7 +148,7 @@ public final class FaultInjector {
         faults.recordServerKill("redis-group-" + (groupIndex + 1), failover != Failover.PLANNED);
     failover.injectFault(group);
     faults.recordInjection(faultId);
-    String runId = group.getPrimary().readInfoField("run_id");
+    String runId = group.readPrimaryRunId();
     operator.waitUntil(
         "the primary with runId=" + runId + " has its grant",
         status -> {

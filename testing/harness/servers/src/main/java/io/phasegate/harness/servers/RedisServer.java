@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -127,11 +128,13 @@ public final class RedisServer implements StoreServer {
       socket.getOutputStream().write((request + "\r\n").getBytes(UTF_8));
       BufferedReader reader =
           new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-      String line;
-      do {
-        line = reader.readLine();
-      } while (line != null && !selector.test(line));
-      return String.valueOf(line);
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        if (selector.test(line)) {
+          return line;
+        }
+      }
+      throw new SocketException(
+          "the server on port=" + port + " closed the connection before its reply");
     }
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A primary and its replica, behind three sentinels or behind an endpoint that follows the primary.
@@ -67,6 +68,11 @@ public final class ReplicatedRedis implements AutoCloseable {
     return primary;
   }
 
+  public String readPrimaryRunId() throws IOException, InterruptedException {
+    return waitForResult(
+        "the primary reports its run_id", () -> Optional.of(primary.readInfoField("run_id")));
+  }
+
   public RedisServer getReplica() {
     return replica;
   }
@@ -123,19 +129,22 @@ public final class ReplicatedRedis implements AutoCloseable {
   }
 
   /** Makes the replica miss every later write, until {@link #attachReplica}. */
-  public void interruptReplication() throws IOException {
-    replica.sendCommand("CONFIG SET masterauth wrong");
-    primary.sendCommand("CLIENT KILL TYPE replica");
+  public void interruptReplication() throws IOException, InterruptedException {
+    sendIdempotentCommand(replica, "CONFIG SET masterauth wrong");
+    sendIdempotentCommand(primary, "CLIENT KILL TYPE replica");
   }
 
   /** Makes the other server follow the primary, and waits until it has every earlier write. */
   public void attachReplica() throws IOException, InterruptedException {
     // The interrupted replica may since have become the primary.
     for (RedisServer server : List.of(primary, replica)) {
-      server.sendCommand("CONFIG SET masterauth \"\"");
+      sendIdempotentCommand(server, "CONFIG SET masterauth \"\"");
     }
-    replica.sendCommand("REPLICAOF 127.0.0.1 " + primary.getPort());
-    long offset = Long.parseLong(primary.readInfoField("master_repl_offset"));
+    sendIdempotentCommand(replica, "REPLICAOF 127.0.0.1 " + primary.getPort());
+    long offset =
+        waitForResult(
+            "the primary reports its offset",
+            () -> Optional.of(Long.parseLong(primary.readInfoField("master_repl_offset"))));
     waitUntil(
         "the replica has caught up",
         () ->
@@ -164,18 +173,30 @@ public final class ReplicatedRedis implements AutoCloseable {
     }
   }
 
-  private interface Condition {
-    boolean isMet() throws IOException;
+  private interface ServerCall<T> {
+    T call() throws IOException;
   }
 
-  private static void waitUntil(String description, Condition condition)
+  private static void sendIdempotentCommand(RedisServer server, String command)
+      throws IOException, InterruptedException {
+    waitForResult(
+        "the reply to command=" + command, () -> Optional.of(server.sendCommand(command)));
+  }
+
+  private static void waitUntil(String description, ServerCall<Boolean> condition)
+      throws IOException, InterruptedException {
+    waitForResult(description, () -> Optional.of(condition.call()).filter(isMet -> isMet));
+  }
+
+  private static <T> T waitForResult(String description, ServerCall<Optional<T>> attempt)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     String lastError = "";
     while (System.nanoTime() - deadlineNanos < 0) {
       try {
-        if (condition.isMet()) {
-          return;
+        Optional<T> result = attempt.call();
+        if (result.isPresent()) {
+          return result.get();
         }
       } catch (SocketException e) {
         // A sentinel closes the connections of a server that it reconfigures.
