@@ -28,7 +28,8 @@ The 528 come from edited split names in rekeyed elements, and from elements that
 A put with an added field took 37 us for 26, and one of 1,000 elements 30 ms for 26 (single runs on a busy machine).
 
 The new fields of a residual need no gate. `encoding_version` stays 1, 0.4.0 carries them along as unknown fields, and each holds only for the payload or path that it hashes.
-Only a writer and a reader of 0.5.0 get the rules.
+Only a writer and a reader of 0.5.0 get the rules. Five histories were passed between the two libraries in three combinations: none failed to decode, and each had the result of 0.5.0 or of 0.4.0.
+On real nodes, a refused merge gave the read `CONVERSION_FAILED` and was quarantined, and after a `put` the change contracted.
 
 ## What failed
 

@@ -82,6 +82,15 @@ public final class StagingRules {
             || requested.getBuildsList().containsAll(staged.getBuildsList()));
   }
 
+  /**
+   * Returns whether {@code state} seals a format without a build that has staged records of {@code
+   * staged}, and no sample shows that the remaining builds convert as that one did.
+   */
+  public static boolean isOutdatedAtSeal(StagingTarget staged, FormatState state) {
+    return state.getSealingBuildsCount() > 0
+        && !state.getSealingBuildsList().containsAll(staged.getBuildsList());
+  }
+
   public static String formatBuild(String service, String build) {
     return service + "/" + build;
   }

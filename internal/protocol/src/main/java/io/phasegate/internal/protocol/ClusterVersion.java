@@ -26,6 +26,9 @@ public enum ClusterVersion {
   /** In PostgreSQL, a function's write of no row waits for the synchronous standby too. */
   POSTGRES_STANDBY_WAITS(3),
 
+  /** Converters are also compared on round trips, and a seal names its builds if no sample can. */
+  CONVERTER_EVIDENCE(3),
+
   /** A backup and each recovery have an identity, which nodes, stores and clients compare. */
   RECOVERY_IDENTITY(3);
 

@@ -9,6 +9,7 @@ import io.phasegate.internal.coordinator.backfill.BackfillEndpoint;
 import io.phasegate.internal.coordinator.liveness.ConfiguredNodes;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.recovery.MemberWitness;
+import io.phasegate.internal.coordinator.state.Builds;
 import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.coordinator.state.FleetStepProgress;
 import io.phasegate.internal.coordinator.state.RegistrationReferences;
@@ -26,6 +27,7 @@ import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.protocol.SpareAssignment;
 import io.phasegate.internal.protocol.SpareOffer;
 import io.phasegate.internal.rpc.Peer;
@@ -39,6 +41,7 @@ import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Role;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -91,7 +94,7 @@ final class CoordinatorEndpoint {
             replica.queryLeader(leader -> BoolValue.of(leader.isNodeStopped(nodeId.getValue()))));
 
     handlers.register(PlacementMethods.OFFER_SPARE, (peer, offer) -> handleSpareOffer(offer));
-    handlers.register(AdminMethods.EXECUTE, (peer, command) -> executeCommand(command));
+    handlers.register(AdminMethods.EXECUTE, (peer, command) -> executeCheckedCommand(command));
     handlers.register(
         AdminMethods.GET_STATUS,
         (peer, request) -> replica.queryLeader(leader -> leader.getStatus(request)));
@@ -184,8 +187,11 @@ final class CoordinatorEndpoint {
   }
 
   private CompletableFuture<AdminResult> appendRegistration(RegisterRequest request) {
-    return replica
-        .queryAppliedState(state -> RegistrationReferences.encodeRequest(state, request))
+    return checkAdmission(Builds.createBuild(request.getIdentity(), request.getCapabilitiesList()))
+        .thenCompose(
+            unused ->
+                replica.queryAppliedState(
+                    state -> RegistrationReferences.encodeRequest(state, request)))
         .thenCompose(replica::appendCommand)
         .exceptionallyCompose(
             error ->
@@ -201,8 +207,37 @@ final class CoordinatorEndpoint {
         .thenApply(result -> Empty.getDefaultInstance());
   }
 
-  private CompletableFuture<AdminResult> executeCommand(AdminCommand command) {
+  /** Fails if the leader refuses {@code build}. Only a refusal waits for a current state. */
+  private CompletableFuture<?> checkAdmission(ServiceBuild build) {
+    if (build.getCapabilitiesCount() == 0) {
+      return CompletableFuture.allOf();
+    }
+    Function<CoordinatorState, Optional<PhasegateException>> findRefusal =
+        state -> state.getAdmission().findLeaderRefusal(build);
+    return replica
+        .queryAppliedState(findRefusal)
+        .thenCompose(
+            refusal ->
+                refusal.isEmpty()
+                    ? CompletableFuture.completedFuture(refusal)
+                    : queryState(findRefusal))
+        .thenAccept(
+            refusal -> {
+              if (refusal.isPresent()) {
+                throw refusal.get();
+              }
+            });
+  }
+
+  private CompletableFuture<AdminResult> executeCheckedCommand(AdminCommand command) {
     RequestChecks.checkCommand(command);
+    return command.hasApply()
+        ? checkAdmission(command.getApply().getBuild())
+            .thenCompose(unused -> executeCommand(command))
+        : executeCommand(command);
+  }
+
+  private CompletableFuture<AdminResult> executeCommand(AdminCommand command) {
     LogCommand.Builder logCommand = LogCommand.newBuilder().setAdmin(command);
     logCommand.setKeepsRecordedBuild(command.hasRecordBuild());
     if (command.hasEvict()) {

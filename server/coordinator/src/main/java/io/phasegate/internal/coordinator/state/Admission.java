@@ -73,6 +73,13 @@ public final class Admission {
         .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason));
   }
 
+  /** Returns a refusal that only the leader makes, before it logs a command with {@code build}. */
+  public Optional<PhasegateException> findLeaderRefusal(ServiceBuild build) {
+    return ConverterRules.findRoundTripConflict(steps.getCommittedState(), members, build)
+        .filter(reason -> findRefusal(build).isEmpty())
+        .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason));
+  }
+
   /** An operator's description of a build may lack its range, which only a registration needs. */
   public Optional<PhasegateException> findClusterVersionRefusal(ServiceBuild build) {
     return build.hasClusterVersions()
@@ -278,6 +285,7 @@ public final class Admission {
       state.putFormats(
           format,
           ConverterRules.registerVersions(
+              steps.getCommittedState(),
               state.getFormatsOrThrow(format),
               capability,
               versions,

@@ -46,7 +46,8 @@ public final class Builds {
     return List.of();
   }
 
-  static ServiceBuild createBuild(MemberIdentity identity, List<FormatCapability> capabilities) {
+  public static ServiceBuild createBuild(
+      MemberIdentity identity, List<FormatCapability> capabilities) {
     ServiceBuild.Builder build =
         ServiceBuild.newBuilder()
             .setService(identity.getService())

@@ -2,8 +2,10 @@ package io.phasegate.internal.coordinator.state;
 
 import io.phasegate.internal.coordinator.log.Operation;
 import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ClusterVersion;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.spi.BuildCompatibility;
+import io.phasegate.internal.spi.StagingRules;
 import io.phasegate.protocol.ConverterIdentity;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
@@ -25,8 +27,10 @@ public final class ConverterRules {
   private ConverterRules() {}
 
   /** Returns two builds that differ in a converter through which {@code change} passes, or none. */
-  public static List<ServiceBuild> findDisagreeingBuilds(MemberRegistry members, Change change) {
-    for (Map<ConverterIdentity, ServiceBuild> builds : groupIdentities(members, change).values()) {
+  public static List<ServiceBuild> findDisagreeingBuilds(
+      FleetState state, MemberRegistry members, Change change) {
+    for (Map<ConverterIdentity, ServiceBuild> builds :
+        groupIdentities(state, members, change).values()) {
       for (Map.Entry<ConverterIdentity, ServiceBuild> first : builds.entrySet()) {
         for (Map.Entry<ConverterIdentity, ServiceBuild> second : builds.entrySet()) {
           if (!BuildCompatibility.areEquivalent(first.getKey(), second.getKey())) {
@@ -39,8 +43,9 @@ public final class ConverterRules {
   }
 
   /** Returns the converters that a switch would pin now. Requires that the builds agree. */
-  static List<VersionLayout> listCommonConverters(MemberRegistry members, Change change) {
-    return groupIdentities(members, change).entrySet().stream()
+  static List<VersionLayout> listCommonConverters(
+      FleetState state, MemberRegistry members, Change change) {
+    return groupIdentities(state, members, change).entrySet().stream()
         .map(
             entry ->
                 VersionLayout.newBuilder()
@@ -55,8 +60,9 @@ public final class ConverterRules {
 
   /** Returns whether a build converts to a version of {@code layouts} in another way. */
   static boolean hasOtherConverters(
-      MemberRegistry members, Change change, List<VersionLayout> layouts) {
-    Map<Integer, Map<ConverterIdentity, ServiceBuild>> groups = groupIdentities(members, change);
+      FleetState state, MemberRegistry members, Change change, List<VersionLayout> layouts) {
+    Map<Integer, Map<ConverterIdentity, ServiceBuild>> groups =
+        groupIdentities(state, members, change);
     return layouts.stream()
         .anyMatch(
             layout ->
@@ -64,6 +70,58 @@ public final class ConverterRules {
                     .anyMatch(
                         identity ->
                             !BuildCompatibility.areEquivalent(identity, layout.getConverter())));
+  }
+
+  /**
+   * Returns why {@code build} cannot run, if its round trips differ from those of every known
+   * build. A pin from before {@link ClusterVersion#CONVERTER_EVIDENCE} lacks them, so only the
+   * leader can make this check, before it logs a command.
+   */
+  static Optional<String> findRoundTripConflict(
+      FleetState state, MemberRegistry members, ServiceBuild build) {
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      String format = capability.getFormat();
+      FormatState formatState = state.getFormatsOrDefault(format, FormatState.getDefaultInstance());
+      for (VersionLayout offered : capability.getVersionsList()) {
+        Optional<VersionLayout> pinned =
+            BuildCompatibility.findRegisteredVersion(formatState, offered.getVersion())
+                .filter(VersionLayout::hasConverter)
+                .filter(layout -> layout.getConverter().getRoundTripDigestsCount() == 0);
+        if (pinned.isPresent() && differsFromKnownBuilds(members, format, offered)) {
+          return Optional.of(BuildCompatibility.describeOtherConverters(format, pinned.get()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean differsFromKnownBuilds(
+      MemberRegistry members, String format, VersionLayout offered) {
+    ConverterIdentity identity = BuildCompatibility.getFullIdentity(offered);
+    List<ConverterIdentity> known =
+        members
+            .streamBuilds(format)
+            .flatMap(build -> Builds.findLayout(build, format, offered.getVersion()).stream())
+            .filter(layout -> layout.getRoundTripDigestsCount() > 0)
+            .map(BuildCompatibility::getFullIdentity)
+            .toList();
+    return offered.hasConverter()
+        && !known.isEmpty()
+        && known.stream().noneMatch(other -> BuildCompatibility.areEquivalent(other, identity));
+  }
+
+  /** Returns whether no sample shows what a converter of the staged copy of {@code format} does. */
+  static boolean isStagedWithoutEvidence(FleetState state, String format) {
+    return ClusterVersion.CONVERTER_EVIDENCE.isActive(state)
+        && StagingRules.findPinnedTarget(state.getFormatsOrThrow(format)).stream()
+            .flatMap(target -> target.getConvertersList().stream())
+            .anyMatch(layout -> !BuildCompatibility.hasUpResult(layout.getConverter()));
+  }
+
+  private static ConverterIdentity getIdentity(FleetState state, VersionLayout layout) {
+    return ClusterVersion.CONVERTER_EVIDENCE.isActive(state)
+        ? BuildCompatibility.getFullIdentity(layout)
+        : layout.getConverter();
   }
 
   /** Returns why {@code build} would miss fields that another build keeps in another residual. */
@@ -175,6 +233,7 @@ public final class ConverterRules {
    * converters.
    */
   static FormatState registerVersions(
+      FleetState fleet,
       FormatState state,
       FormatCapability capability,
       VersionRegistry versions,
@@ -201,11 +260,11 @@ public final class ConverterRules {
               .setPredecessorVersion(reserved.getPredecessorVersion());
       if (entry.hasConverter()) {
         entry.setConverter(
-            BuildCompatibility.mergeIdentities(entry.getConverter(), offered.getConverter()));
+            BuildCompatibility.mergeIdentities(entry.getConverter(), getIdentity(fleet, offered)));
       } else if (!registered.containsKey(version)
           && version > oldestVersion
           && version <= newestWrittenVersion) {
-        entry.setConverter(offered.getConverter());
+        entry.setConverter(getIdentity(fleet, offered));
       }
       registered.put(version, entry.build());
     }
@@ -280,7 +339,7 @@ public final class ConverterRules {
    * identity. A skipped version is never live, but records are converted through it.
    */
   private static Map<Integer, Map<ConverterIdentity, ServiceBuild>> groupIdentities(
-      MemberRegistry members, Change change) {
+      FleetState state, MemberRegistry members, Change change) {
     Map<Integer, Map<ConverterIdentity, ServiceBuild>> groups = new TreeMap<>();
     for (ServiceBuild build : members.streamBuilds(change.getFormat()).toList()) {
       for (VersionLayout layout : Builds.listLayouts(build, change.getFormat())) {
@@ -289,7 +348,7 @@ public final class ConverterRules {
             && layout.getVersion() <= change.getTargetVersion()) {
           groups
               .computeIfAbsent(layout.getVersion(), version -> new LinkedHashMap<>())
-              .putIfAbsent(layout.getConverter(), build);
+              .putIfAbsent(getIdentity(state, layout), build);
         }
       }
     }

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Decides which forward operations have their preconditions met. Changes nothing. */
@@ -114,8 +115,18 @@ public final class FleetStepPlanner {
       return Optional.of(Operations.createOperation(Operation.Kind.CONTRACT, change, version));
     }
     return record.getStaged() && !steps.getFormatState(change.getFormat()).getSealed()
-        ? Optional.of(Operations.createOperation(Operation.Kind.SEAL, change, version))
+        ? Optional.of(createSeal(change))
         : Optional.empty();
+  }
+
+  private Operation createSeal(Change change) {
+    Operation.Builder seal =
+        Operations.createOperation(Operation.Kind.SEAL, change, change.getFromVersion())
+            .toBuilder();
+    if (ConverterRules.isStagedWithoutEvidence(steps.getCommittedState(), change.getFormat())) {
+      seal.addAllSealingBuilds(new TreeSet<>(listBuildNames(change)));
+    }
+    return seal.build();
   }
 
   /**
@@ -131,11 +142,12 @@ public final class FleetStepPlanner {
     Change change = chain.get(0);
     return (change.getPhase() == Phase.PENDING || change.getPhase() == Phase.EXPANDED)
             && !change.getHoldsList().contains(Hold.BEFORE_BACKFILL)
-            && ConverterRules.findDisagreeingBuilds(members, change).isEmpty()
+            && ConverterRules.findDisagreeingBuilds(steps.getCommittedState(), members, change)
+                .isEmpty()
         ? StagingRules.findTarget(
                 change.getFromVersion(),
                 change.getTargetVersion(),
-                ConverterRules.listCommonConverters(members, change))
+                ConverterRules.listCommonConverters(steps.getCommittedState(), members, change))
             .map(target -> target.toBuilder().addAllBuilds(listBuildNames(change)).build())
         : Optional.empty();
   }
@@ -244,7 +256,8 @@ public final class FleetStepPlanner {
         && !isCheckRunning(change)
         && !members.hasOldService(change)
         && findTargetLayout(change).isPresent()
-        && ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
+        && ConverterRules.findDisagreeingBuilds(steps.getCommittedState(), members, change)
+            .isEmpty();
   }
 
   /**
@@ -279,13 +292,15 @@ public final class FleetStepPlanner {
         || (!steps.isSqlTable(change.getFormat())
             && !members.getReaders().listOldReaders(change).isEmpty())
         || steps.getFormatState(change.getFormat()).getWriteVersion() != change.getFromVersion()
-        || !ConverterRules.findDisagreeingBuilds(members, change).isEmpty()) {
+        || !ConverterRules.findDisagreeingBuilds(steps.getCommittedState(), members, change)
+            .isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
         Operations.createOperation(Operation.Kind.SWITCH, change, change.getTargetVersion())
             .toBuilder()
-            .addAllConverters(ConverterRules.listCommonConverters(members, change))
+            .addAllConverters(
+                ConverterRules.listCommonConverters(steps.getCommittedState(), members, change))
             .build());
   }
 

@@ -48,10 +48,10 @@ public final class Operations {
       switch (operation.getKind()) {
         case EXPAND -> liveVersions.add(operation.getVersion());
         case SWITCH, ROLLBACK_SWITCH -> format.setWriteVersion(operation.getVersion());
-        case SEAL -> format.setSealed(true);
+        case SEAL -> format.setSealed(true).addAllSealingBuilds(operation.getSealingBuildsList());
         case CONTRACT -> {
           liveVersions.remove(operation.getVersion());
-          format.clearSealed();
+          format.clearSealed().clearSealingBuilds();
         }
         case ROLLBACK_CONTRACT -> liveVersions.remove(operation.getVersion());
         default ->

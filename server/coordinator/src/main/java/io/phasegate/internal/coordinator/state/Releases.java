@@ -197,10 +197,15 @@ final class Releases {
         .filter(
             change ->
                 !encoding.isLegacy()
-                    && ConverterRules.findDisagreeingBuilds(members, change).isEmpty())
+                    && ConverterRules.findDisagreeingBuilds(
+                            steps.getCommittedState(), members, change)
+                        .isEmpty())
         .collect(
             Collectors.toMap(
-                Change::getId, change -> ConverterRules.listCommonConverters(members, change)));
+                Change::getId,
+                change ->
+                    ConverterRules.listCommonConverters(
+                        steps.getCommittedState(), members, change)));
   }
 
   /**
@@ -217,7 +222,9 @@ final class Releases {
       boolean running = !members.hasOldService(change);
       boolean isChecked = running && !encoding.isLegacy() && !steps.isSqlTable(change.getFormat());
       boolean convertersDiffer =
-          isChecked && !ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
+          isChecked
+              && !ConverterRules.findDisagreeingBuilds(steps.getCommittedState(), members, change)
+                  .isEmpty();
       if (running != window.getRunning()) {
         putWindow(
             change,
@@ -233,7 +240,10 @@ final class Releases {
       }
       boolean hasNewConverters =
           ConverterRules.hasOtherConverters(
-              members, change, earlierConverters.getOrDefault(change.getId(), List.of()));
+              steps.getCommittedState(),
+              members,
+              change,
+              earlierConverters.getOrDefault(change.getId(), List.of()));
       if (hasNewConverters || (window.getRunning() && !running)) {
         cancelPromotion(change.getId());
       }

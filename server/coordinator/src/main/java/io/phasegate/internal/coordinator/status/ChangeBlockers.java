@@ -208,7 +208,9 @@ final class ChangeBlockers {
   }
 
   private void addConverterBlocker() {
-    List<ServiceBuild> builds = ConverterRules.findDisagreeingBuilds(state.getMembers(), change);
+    List<ServiceBuild> builds =
+        ConverterRules.findDisagreeingBuilds(
+            state.getSteps().getCommittedState(), state.getMembers(), change);
     if (!builds.isEmpty()) {
       blockers.add(
           Blocker.Kind.CONVERTERS,

@@ -57,11 +57,13 @@ public final class DeploymentCheck {
           state.getChanges().listUnfinishedChanges(format).stream()
               .filter(change -> Builds.lacksCodec(build, format, change.getTargetVersion()))
               .toList();
+      ServiceBuild formatBuild =
+          build.toBuilder().clearCapabilities().addCapabilities(capability).build();
       Optional<PhasegateException> refusal =
           state
               .getAdmission()
-              .findRefusal(
-                  build.toBuilder().clearCapabilities().addCapabilities(capability).build());
+              .findRefusal(formatBuild)
+              .or(() -> state.getAdmission().findLeaderRefusal(formatBuild));
       int failureCount = state.getBackfill().countFailuresOfChain(capability);
       if (failureCount > 0) {
         temporary = false;

@@ -133,6 +133,7 @@ public final class StatusReporter {
                                 .clearEncodings()
                                 .clearRefinements()
                                 .clearConverter()
+                                .clearRoundTripDigests()
                                 .clearColumnChange()));
     return BuildStatus.newBuilder()
         .setBuild(summary)

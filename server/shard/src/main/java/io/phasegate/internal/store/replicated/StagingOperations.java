@@ -66,12 +66,17 @@ final class StagingOperations {
     for (String format : transaction.getState().getGenerations().listFormats()) {
       StagingOperations operations = new StagingOperations(transaction, format);
       FormatGenerations stored = operations.getStored();
-      if (stored.hasStagedCopy()) {
+      FormatState previous =
+          previousFence.getFormatsOrDefault(format, FormatState.getDefaultInstance());
+      // A copy that begins after the seal may be staged by a build that is deployed later.
+      if (stored.hasStagedCopy()
+          && !previous.getSealed()
+          && StagingRules.isOutdatedAtSeal(
+              stored.getStagedCopy().getTarget(), transaction.getFormatState(format))) {
+        operations.discardCopy();
+      } else if (stored.hasStagedCopy()) {
         operations.resolveCopy();
-      } else if (transaction.getWriteVersion(format)
-          != previousFence
-              .getFormatsOrDefault(format, FormatState.getDefaultInstance())
-              .getWriteVersion()) {
+      } else if (transaction.getWriteVersion(format) != previous.getWriteVersion()) {
         operations.records.setGenerations(
             format, stored.toBuilder().clearStagedRecordCount().build());
       }

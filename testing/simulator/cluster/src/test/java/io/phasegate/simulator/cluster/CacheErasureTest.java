@@ -6,6 +6,7 @@ import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.protocol.EntryCommand.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Old code removes a card, and sets another while that call is in progress. */
 class CacheErasureTest extends AccountFixture {
@@ -81,6 +83,31 @@ class CacheErasureTest extends AccountFixture {
       awaitWrites(writes);
 
       assertHolderIsErased(key);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a sequencer drops a pending set when the next one of its build arrives",
+      withExceptions = AssertionError.class)
+  void appliesErasureOfKeyThatTwoBuildsContendFor() {
+    Cache<CartV1> otherCache = startCache("other", OLD_CARTS);
+    List<Kind> kinds = recordCommandKinds(/* shard= */ 0);
+    for (int round = 0; round < 50; round++) {
+      for (int index = 0; index < 100 && !kinds.contains(Kind.ANNOUNCE); index++) {
+        awaitWrites(
+            List.of(
+                oldCache.setAsync("key", ADDITION),
+                newCache.setAsync("key", new Cart(new Card("1111", "Alice"))),
+                otherCache.setAsync("key", ADDITION)));
+      }
+      writeCard("key");
+
+      CompletableFuture<WriteResult> removal = oldCache.setAsync("key", REMOVAL);
+      simulation.runFor(Duration.ofNanos(round * 10_000L));
+      awaitWrites(List.of(removal, otherCache.setAsync("key", ADDITION)));
+
+      assertHolderIsErased("key");
     }
   }
 
