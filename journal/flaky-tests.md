@@ -49,13 +49,55 @@ Only the first row failed in a run. The others were found by reading.
 After the changes, 96 runs of test classes or methods passed, three at once on two cores, and none failed. The explained failure was not reproduced by repetition,
 and so few runs cannot measure a rate of one in 8,000 tests. The evidence for each change is the reading.
 
-None of the following has failed. Look here first after the next failure.
+The risks that this reading left are in the last section.
 
-| Test | Risk |
+## `EnqueueHistoryTest` failed after 205 s
+
+The log of that run is lost, so its cause is inferred from a reproduction. Without the senders' `Thread.sleep(30)`, the first run failed after 181 s, in its final wait.
+The stored rows showed no lost or repeated effect. The product was at fault: [the outbox's relays stalled the queue](bugs/outbox-relay-stalls-queue.md), and the sleep hid that.
+
+The test was also wrong. Senders are several times as fast as a consumer, so without a limit the backlog follows from the machine, and the 2 minutes for its drain do not.
+
+| Option | Result |
 |---|---|
-| `SpringShopTest` | 342 s of a 600 s timeout |
-| The audit | 72 s of a 150 s command timeout, and 95 s of a 180 s stage timeout |
-| `chained-changes` | It expects exactly 999 conversions, so one lost batch response fails it |
-| `membership-churn` | The switch waits for a gap between old builds, which has a random tail: 25 s of 180 s in one run |
-| The harness's `ReplicatedRedis` | Sentinel's `CLIENT KILL` at a promotion can close the harness's own connection |
-| Each scenario with a fault | The checker allows 2 s for recovery, which a long pause of the machine can exceed |
+| Keep the sleep | A sender is then seldom in a transaction at a crash, and the relays never overlap |
+| No limit | One run with the fix passed. But a slow step of the change still lengthens the flood without a bound |
+| Wait while the backlog shrinks | It eases the timeout, and the run has no bound |
+| A fixed number of transactions | They can be used up before the change has passed its steps |
+| At most 500 committed transactions whose message the running consumer has not received, and 200 more before each crash | Chosen. The final backlog is about what one consumer has handled during the faults |
+
+The assertions, faults and timeouts are unchanged. The consumer must now also make progress during the faults, and a failed wait prints the stored counts.
+The limit would also keep the relays' bug from failing this test, which is why that bug has tests of its own.
+
+Runs, all on a saturated machine: without a sleep or a limit, the shared database passed once, and the separate one failed once before the fix and passed once after it.
+The new test passed both of its runs, the second under such starvation that it took 453 s. That is too few to measure a rate. The version with the sleep was not repeated.
+
+## `RedisCacheTest` failed after 41 s
+
+That is its usual duration, so an assertion failed, and no wait of 60 s expired. Which one is unknown. Repeating the class found nothing: 3 plain runs, 4 runs, without two slow methods, in which a script paused a random server for up to 40 ms,
+and 60 runs of `refusesReplicaThatWasPromotedWhileItsPrimaryServes`, the first guess. Reading the product's background calls predicted two races, and each then appeared when its methods alone were repeated with pauses.
+A third came with a change of the product. In all three the product answered correctly.
+
+| Race | Pauses of a server | Failures before | After | Change |
+|---|---|---|---|---|
+| `replacesConnectionThatAnswersNothing`: the fixture's copy was still running, and one of its replies arrived after the stalled call had begun. A connection that has answered is rightly kept | Up to 4 ms | 9 of 150 | 0 of 150 | The fixture waits until each server's copy, trim and sweep have ended |
+| Four tests read just after a server has lost its fence. If a peer takes over 500 ms, the server refuses absent keys until its copy has asked again | Up to 900 ms | 6 of 75 | 0 of 75 | They wait for the end of that refusal |
+| `provesMissedWriteAfterTrimWhileOneServerIsDown` needs a second server whose copy has ended. The fixture left that to a race, which mattered once a silent peer came to count as a holder of entries | Up to 4 ms | 1 of 36 | 0 of 12 | The fixture has one result, and the test waits for that copy |
+
+The first is the likeliest cause of the CI failure, because it needs only a thread that is scheduled late. No assertion changed.
+Under CPU starvation, one method of the third row took 165 s instead of 3, and passed. So starvation suffices to explain the [run of over 165 s](redis-test-waits.md).
+
+## The other risks
+
+**Removed.** Sentinel's `CLIENT KILL` can close the harness's own connection. `RedisServer` returned that end of stream as the reply `null` or as an empty field. It now throws, and `ReplicatedRedis` repeats its idempotent commands.
+Beside a loop of `CLIENT KILL`, `attachReplica` failed in 30 of 200 calls before, and in 0 of 200 after. That script is not kept.
+
+**Remaining.** None has been seen to fail. They were read again, and not run.
+
+| Test | Risk | Why it stays |
+|---|---|---|
+| `SpringShopTest` | 342 s of a 600 s timeout | A longer timeout, or one for each command, raises a limit. The alternative is fewer JVM starts, which the example's README prescribes |
+| The audit | 72 s of a 150 s command timeout, and 95 s of a 180 s stage timeout | The same. Its waits are also its only check that a change completes |
+| `chained-changes` | It expects exactly 999 conversions, so one lost batch response fails it | Counting a batch with an unknown outcome would ease it. A check of the stored count of old reviews would be as strict, and needs a new scenario action |
+| `membership-churn` | The switch waits for a gap between old builds, which has a random tail: 25 s of 180 s in one run | A bound on the joins changes the workload whose race it tests |
+| Each scenario with a fault | The checker allows 2 s for recovery, which a long pause of the machine can exceed | It is the checker's limit for P8 |

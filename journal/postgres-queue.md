@@ -40,7 +40,7 @@ messages were inserted, so `record_change` postpones them whenever the count has
 The plain table's pool is not wrapped, so the 87% include the fence check. With few cores the ratio is that of the CPU cost, and lower. `perf` showed a flat profile: PL/pgSQL prepares each expression again in each transaction.
 
 **Outside a transaction,** the threads of a process share a producer, whose row each commit locks. `EnqueueCombiner` merges the requests that arrive during a commit if their sequences are consecutive, which needs no other SQL.
-Its gain is not measured; the benchmark prints `standaloneEnqueuesPerSecond`.
+It [now also merges sequences with gaps](bugs/outbox-relay-stalls-queue.md). Its gain is not measured; the benchmark prints `standaloneEnqueuesPerSecond`.
 
 ## Idle consumers
 
