@@ -30,4 +30,5 @@ If two such disks were lost, `trust-disk` found no waiting replica, and `--start
 A running node reads its readiness 20 times a second.
 
 **Tests.** `MovedShardRecoveryTest` (`machinesOfReturnedShardsAreReplacedAtEachReadinessSignal`, `lostMajorityOfReturnedShardsRecoversAfterTrust`, `emptiedNodeKeepsNoReplicaOfAShardWithoutAnyCopy`,
-`emptiedSourceIsUnreadyWhileItIsFenced`) and `RandomRunbookTest`.
+`emptiedSourceIsUnreadyWhileItIsFenced`, `emptiedNodeIsNotReadyOnTheMapOfAPeerWithAnOldDisk`), `ShardMoveTest`, `PidFileTest`,
+`ClusterCommandTest.pidFileShowsThatARunningNodeIsNoLongerReady` and `RandomRunbookTest`.

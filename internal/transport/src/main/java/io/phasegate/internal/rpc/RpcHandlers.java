@@ -22,6 +22,7 @@ import java.util.function.Supplier;
  */
 public final class RpcHandlers {
   private final Map<Integer, Binding<?, ?>> bindings = new ConcurrentHashMap<>();
+  private final Map<Integer, Binding<?, ?>> fallbackBindings = new ConcurrentHashMap<>();
   private final Set<Integer> readMethodIds = ConcurrentHashMap.newKeySet();
 
   /** Serves calls of {@code method}. */
@@ -47,6 +48,12 @@ public final class RpcHandlers {
       RpcMethod<Q, R> method, BiFunction<Peer, Q, CompletableFuture<R>> handler) {
     readMethodIds.add(method.id());
     register(method, handler);
+  }
+
+  /** Serves calls of {@code method} whenever it has no other handler. */
+  public <Q extends MessageLite, R extends MessageLite> void registerFallback(
+      RpcMethod<Q, R> method, BiFunction<Peer, Q, CompletableFuture<R>> handler) {
+    fallbackBindings.put(method.id(), new Binding<>(method, handler));
   }
 
   /** Returns an action that unregisters every method that is registered after this call. */
@@ -94,6 +101,9 @@ public final class RpcHandlers {
 
   Binding<?, ?> getBinding(int methodId) {
     Binding<?, ?> binding = bindings.get(methodId);
+    if (binding == null) {
+      binding = fallbackBindings.get(methodId);
+    }
     if (binding == null) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "methodId=" + methodId + " is not served at this address");

@@ -15,8 +15,10 @@ import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.rpc.PlacementMethods;
 import io.phasegate.internal.store.driver.CacheMethods;
+import io.phasegate.internal.store.driver.EncodedBatches;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +74,16 @@ public final class SpareCacheNode implements NodeService {
       return CacheNode.start(context);
     }
     SpareCacheNode spare = new SpareCacheNode(context);
+    // The map may already name this address, so a client must retry.
+    context
+        .handlers()
+        .registerFallback(
+            EncodedBatches.RUN_BATCH,
+            (peer, batch) -> {
+              throw new PhasegateException(
+                  ErrorCode.UNAVAILABLE,
+                  "spare nodeId=" + context.node().id() + " runs no cache replica at present");
+            });
     spare.loop.execute(spare::sendOffer);
     return spare;
   }

@@ -228,7 +228,7 @@ final class CacheRepair {
             term);
   }
 
-  /** A spare without an ID serves no method, and says so. */
+  /** A spare without an ID does not serve this method, and says so. */
   private CompletableFuture<Boolean> checkSpareAnswers(NodeConfig spare) {
     return cache
         .isCopyComplete(spare.address())

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.core.config.Address;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.Phase;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -225,6 +230,51 @@ class CacheRepairTest extends MoveFixture {
     cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
     assertThat(cluster.getStatus().getUnreadyNodesList().toString())
         .contains("cache-1", "not running");
+  }
+
+  @Test
+  void callsAreRetriedWhileARestartedSpareLacksItsId() {
+    loseMachine("cache-3");
+    evictNode("cache-3");
+    waitForReplacements(1);
+    SimulatedNode spare =
+        cluster.getNode(Address.parse(getReplacedAddresses().get("cache-3")).host());
+    List<String> otherIds =
+        cluster.getNodes().stream()
+            .filter(node -> node != spare)
+            .map(SimulatedNode::getId)
+            .toList();
+    simulation.getNetwork().partitionHosts(List.of(spare.getId()), otherIds);
+    spare.restart();
+    simulation.runFor(Duration.ofSeconds(2));
+    SimulatedProcess peer = cluster.getNode("cache-1").getProcess();
+
+    peer.pause();
+    simulation.schedule(Duration.ofSeconds(6), peer::resume);
+
+    checkEntry();
+  }
+
+  @Test
+  void sparesReplaceTwoLostReplicasOfFive() {
+    ClusterOptions options =
+        new ClusterOptions(
+                3,
+                kind -> 5,
+                0,
+                CoordinatorConfig.DEFAULT_SESSION_TIMEOUT,
+                RaftOptions.DEFAULT,
+                (nodeId, term) -> {})
+            .withAddedNodes(kind -> 2, Duration.ofSeconds(5));
+    Simulation other = new Simulation(/* seed= */ 1);
+    SimulatedCluster five = new SimulatedCluster(other, options, StoreKind.CACHE);
+
+    List.of("cache-1", "cache-2").forEach(nodeId -> five.getNode(nodeId).getProcess().kill());
+    other.runFor(Duration.ofSeconds(30));
+
+    assertThat(five.getStatus().getCommittedState().getCacheReplicaMap().getReplacedAddressesMap())
+        .containsOnlyKeys("cache-1", "cache-2");
+    assertThat(List.of("cache-6", "cache-7")).allMatch(nodeId -> five.getNode(nodeId).isReady());
   }
 
   @Test

@@ -128,6 +128,30 @@ class MovedShardRecoveryTest extends MoveFixture {
   }
 
   @Test
+  void emptiedNodeIsNotReadyOnTheMapOfAPeerWithAnOldDisk() {
+    SimulatedNode node = cluster.getNode("table-4");
+    SimulatedNode peer = cluster.getNode("table-5");
+    List.of(node, peer).forEach(each -> each.getDisk().setUsableBytes(1));
+    addNodes("table-4", "table-5");
+    simulation.runFor(Duration.ofSeconds(5));
+    SimulatedDisk image = peer.getDisk().createImage();
+    node.getDisk().setUsableBytes(Long.MAX_VALUE);
+    waitUntil(() -> countTableSlots().get("table-4") > 0);
+    waitForMoves();
+    cluster.getCoordinatorNodes().forEach(each -> each.getProcess().kill());
+    simulation.getNetwork().partitionHosts(List.of("table-4", "table-5"), List.of(INITIAL_IDS));
+
+    node.getProcess().kill();
+    peer.restart(image);
+    node.restart(new SimulatedDisk());
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(node.isReady()).isFalse();
+
+    simulation.getNetwork().healPartitions();
+    simulation.runUntil(node::isReady, Duration.ofMinutes(1));
+  }
+
+  @Test
   void emptiedSourceIsUnreadyWhileItIsFenced() {
     createCoordinatorImagesInFencing();
     cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
