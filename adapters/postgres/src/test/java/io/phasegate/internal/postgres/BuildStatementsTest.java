@@ -308,6 +308,8 @@ class BuildStatementsTest extends SqlTableFixture {
         """
         CREATE TABLE source AS SELECT 1 id, NULL brand, 'red' color;
         CREATE TABLE other_process_copy AS TABLE items;
+        CREATE FUNCTION add_item(text) RETURNS void LANGUAGE sql AS $$
+          SELECT set_config('phasegate.versions', 'items=2', true); INSERT INTO items VALUES (1, NULL, $1) $$;
         CREATE FUNCTION run_sql(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'
         """);
     runScripts(
@@ -319,6 +321,7 @@ class BuildStatementsTest extends SqlTableFixture {
         SELECT run_sql('INSERT INTO items SELECT id, NULL, concat(''r'', ''ed'') FROM sellers')
         SELECT run_sql('INSERT INTO items (id) VALUES (2)'), run_sql('insert into items as i values (1, NULL, ''red'')')
         SELECT run_sql('CREATE TEMP TABLE staged AS TABLE items') | INSERT INTO staged VALUES (1, NULL, 'red')
+        SELECT add_item('red')
         INSERT INTO other_process_copy VALUES (1, NULL, 'red')
         """,
         script ->
@@ -337,6 +340,11 @@ class BuildStatementsTest extends SqlTableFixture {
         CREATE FUNCTION run_sql(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'
         """);
     dropTitle();
+    executeSql(
+        """
+        CREATE FUNCTION add_item(text) RETURNS void LANGUAGE sql AS $$ -- not INSERT INTO items VALUES (1, 2)
+          INSERT INTO sellers VALUES (2, 'a; insert into items values (1, 2)'); INSERT INTO items (id, brand) VALUES (1, $1) $$
+        """);
     runScripts(
         """
         INSERT INTO items TABLE source
@@ -368,6 +376,7 @@ class BuildStatementsTest extends SqlTableFixture {
         SELECT run_sql('INSERT INTO items (id, brand) SELECT 1, left(''Ann insert into items values (1, 2)'', 3)')
         SELECT run_sql('INSERT INTO items VALUES (1, NULL, ''Ann'', NULL)')
         SELECT run_sql('INSERT INTO items SELECT * FROM source')
+        SELECT add_item('Ann')
         INSERT INTO items (id, brand) VALUES (1, 'Ann') | CREATE TEMP TABLE archive (LIKE source) | WITH moved AS (DELETE FROM items RETURNING *) INSERT INTO archive TABLE moved | INSERT INTO items TABLE archive
         DO $$ BEGIN INSERT INTO sellers VALUES (2, 'Bob'); INSERT INTO items (id, brand) VALUES (1, 'Ann'); END $$
         """,

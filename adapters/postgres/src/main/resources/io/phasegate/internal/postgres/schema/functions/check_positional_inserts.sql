@@ -34,6 +34,11 @@ BEGIN
     -- The client may lack the wrapper.
     entries := ARRAY[phasegate.describe_positional_insert(table_id)];
   END IF;
+  -- Of a LANGUAGE sql function, the call stack has only the name, so each of its statements counts.
+  entries := entries || ARRAY(SELECT phasegate.describe_nested_insert(statement)
+    FROM regexp_matches(call_stack, '"([^"[:cntrl:]]+)"', 'g') quoted
+      JOIN pg_proc ON proname = quoted[1]::name JOIN pg_language l ON l.oid = prolang AND lanname = 'sql',
+      regexp_split_to_table(regexp_replace(prosrc, $p$'[^']*'|--[^\n]*$p$, ' x ', 'g'), ';') statement);
   FOREACH entry IN ARRAY array_remove(entries || phasegate.describe_nested_insert(call_stack), NULL) LOOP
     target_id := to_regclass(convert_from(decode(split_part(entry, ':', 1), 'hex'), 'UTF8'));
     CONTINUE WHEN coalesce(pg_partition_root(target_id), target_id)::oid IS DISTINCT FROM root_id;
