@@ -54,7 +54,8 @@ final class CacheConfiguration {
               Format<?> format = declarations.getFormat(cache.format());
               caches.add(
                   cache.table() == null
-                      ? new EntryCache<>(name, session.getCache(format), cache.ttl())
+                      ? new EntryCache<>(
+                          name, session.getCache(format), cache.ttl(), session::getState)
                       : new RowCache<>(
                           name,
                           session.getSqlCache(

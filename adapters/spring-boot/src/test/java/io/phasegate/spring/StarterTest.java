@@ -25,6 +25,7 @@ import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.node.ClusterInitializer;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.internal.node.Node;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
 import jakarta.persistence.ElementCollection;
@@ -72,6 +73,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.mybatis.spring.SqlSessionTemplate;
 import org.mybatis.spring.transaction.SpringManagedTransactionFactory;
 import org.springframework.beans.factory.annotation.Autowired;
@@ -814,6 +816,70 @@ class StarterTest {
     for (int index = 0; index < keys.size(); index++) {
       assertThat(cache.get(keys.get(index), Title.class)).isEqualTo(new Title("" + index));
     }
+  }
+
+  static class FirstBuild {
+    record Key(long id, DayOfWeek day) {}
+  }
+
+  static class SecondBuild {
+    record Key(long id, DayOfWeek day) {}
+
+    record RenamedKey(long id, DayOfWeek day) {}
+  }
+
+  /** Returns the cache as a process in {@code clusterVersion} has it. */
+  private static Cache createEntryCache(int clusterVersion) {
+    return new EntryCache<>(
+        "keys",
+        context.getBean(Phasegate.class).getCache(Application.TITLE),
+        null,
+        () -> FleetState.newBuilder().setClusterVersion(clusterVersion).build());
+  }
+
+  @Test
+  void evictsEntryAfterClassOfKeyHasMoved() {
+    Cache first = createEntryCache(3);
+    first.put(new FirstBuild.Key(1, DayOfWeek.MONDAY), new Title("old"));
+
+    createEntryCache(3).evict(new SecondBuild.Key(1, DayOfWeek.MONDAY));
+
+    assertThat(first.get(new FirstBuild.Key(1, DayOfWeek.MONDAY))).isNull();
+    assertThatThrownBy(() -> first.get(new SecondBuild.Key(1, DayOfWeek.MONDAY)))
+        .hasMessageContaining("would share their entries");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a renamed class cannot be told from another one with the same components",
+      withExceptions = AssertionError.class)
+  void evictsEntryAfterClassOfKeyWasRenamed() {
+    Cache first = createEntryCache(3);
+    first.put(new FirstBuild.Key(2, DayOfWeek.MONDAY), new Title("old"));
+
+    createEntryCache(3).evict(new SecondBuild.RenamedKey(2, DayOfWeek.MONDAY));
+
+    assertThat(first.get(new FirstBuild.Key(2, DayOfWeek.MONDAY))).isNull();
+  }
+
+  @Test
+  void keepsKeyOfPreviousReleaseUntilFinalization() {
+    Cache unfinalized = createEntryCache(2);
+    Cache finalized = createEntryCache(3);
+    unfinalized.put(DayOfWeek.FRIDAY, new Title("old"));
+    assertThat(
+            context
+                .getBean(Phasegate.class)
+                .getCache(Application.TITLE)
+                .get("keys#java.time.DayOfWeek.FRIDAY")
+                .getOrThrow())
+        .contains(new Title("old"));
+
+    finalized.put(DayOfWeek.FRIDAY, new Title("new"));
+    assertThat(unfinalized.get(DayOfWeek.FRIDAY)).isNull();
+
+    unfinalized.evict(DayOfWeek.FRIDAY);
+    assertThat(finalized.get(DayOfWeek.FRIDAY)).isNull();
   }
 
   @ParameterizedTest
