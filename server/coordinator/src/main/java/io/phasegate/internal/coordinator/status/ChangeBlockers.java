@@ -59,10 +59,11 @@ final class ChangeBlockers {
     for (Change other : state.getChanges().listUnfinishedChanges(format)) {
       if (!other.getPauseReason().isEmpty()
           && (other.equals(change) || change.getPauseReason().isEmpty())) {
-        blockers.add(
-            Blocker.Kind.PAUSED,
-            "paused: " + other.getPauseReason(),
-            "run `phasegate resume " + format + "`" + rollback);
+        String action =
+            other.getPendingPauseReasonsList().contains(other.getPauseReason())
+                ? "do that, or run `phasegate resume " + format + " --accept-data-loss`"
+                : "run `phasegate resume " + format + "`";
+        blockers.add(Blocker.Kind.PAUSED, "paused: " + other.getPauseReason(), action + rollback);
         break;
       }
     }
