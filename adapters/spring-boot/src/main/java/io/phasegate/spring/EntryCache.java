@@ -67,7 +67,7 @@ final class EntryCache<T> extends FormatCache {
       return List.of(getKeyPrefix(getName()) + key);
     }
     Stream<Function<Class<?>, String>> typeFormats =
-        ClusterVersion.RECOVERY_IDENTITY.isActive(state.get())
+        ClusterVersion.SIMPLE_KEY_TYPES.isActive(state.get())
             ? Stream.of(this::getUniqueSimpleName, Class::getName)
             : Stream.of(Class::getName, Class::getSimpleName);
     // Any text after the prefix can be a plain key, so the others have another separator.

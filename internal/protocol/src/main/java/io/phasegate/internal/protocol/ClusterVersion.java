@@ -29,6 +29,9 @@ public enum ClusterVersion {
   /** Converters are also compared on round trips, and a seal names its builds if no sample can. */
   CONVERTER_EVIDENCE(3),
 
+  /** A Spring cache's keys have the simple name of a record or an enum, without its package. */
+  SIMPLE_KEY_TYPES(3),
+
   /** A backup and each recovery have an identity, which nodes, stores and clients compare. */
   RECOVERY_IDENTITY(3);
 
