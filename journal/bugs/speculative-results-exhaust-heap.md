@@ -9,6 +9,7 @@
   - Each priority gets at most a quarter of the heap or the direct memory, whichever is smaller. From 2 GiB on, the limits are the former ones. A single message above a limit passes while no other is counted, so every stated size still works.
   - A request above 16 KiB counts from its header on. If it is refused, its body is discarded as it arrives.
   - Unsent data had no total limit, since each connection could add one more large response. At twice the limit no connection gets one.
+- **Follow-up.** A tester of the fix read that a sender which pauses within a request holds its reservation for ever. Its connection now closes after 10 s without a byte (`StalledRequestTest`).
 - **Rejected.** Speculating only for results under 4 KiB needs no counter, but reads every larger row twice, also with no load.
 - **Cost.** Two atomic operations for each `get`. In a flood, a row is read twice.
 - **Tests.** `ReplicationTest.holdsOnlyEightMebibytesOfSpeculativeResultsAndRepeatsTheOtherReads`, `AdmissionControlTest`, `NettyTransportTest.refusesRequestBeforeItsBodyArrivesAndReleasesThoseOfClosedConnections`, `FrameWriterTest.idleConnectionIsOverloadedOnlyAtTwiceTheLimit`.

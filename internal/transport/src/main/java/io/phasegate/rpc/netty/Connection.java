@@ -31,6 +31,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ import org.slf4j.LoggerFactory;
 class Connection extends ByteToMessageDecoder implements Peer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_UNCOUNTED_BODY_BYTES = 16 << 10;
+  private static final int STALL_CHECK_SECONDS = 5;
 
   final Channel channel;
   final FrameWriter writer;
@@ -60,6 +63,8 @@ class Connection extends ByteToMessageDecoder implements Peer {
 
   /** Releases the memory of the large request that has partly arrived. */
   private @Nullable Runnable releasePartialRequest;
+
+  private @Nullable Future<?> stallCheck;
 
   /** The rest of a refused request, which is discarded as it arrives. */
   private int discardedBytes;
@@ -161,6 +166,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
       releasePartialRequest =
           memoryShare.admitRequest(
               authorizeRequest(header).method().priority(), header.bodyBytes());
+      scheduleStallCheck(input.readableBytes(), 0);
     } catch (PhasegateException e) {
       discardedBytes = Frame.HEADER_BYTES + header.bodyBytes();
       discardInput(input);
@@ -168,10 +174,38 @@ class Connection extends ByteToMessageDecoder implements Peer {
     }
   }
 
+  /**
+   * A paused sender would hold its request's memory for ever. One check without progress is not
+   * enough, because it can directly follow a pause of this process.
+   */
+  private void scheduleStallCheck(int previousBytes, int stalledCount) {
+    stallCheck =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> checkStall(previousBytes, stalledCount),
+                STALL_CHECK_SECONDS,
+                TimeUnit.SECONDS);
+  }
+
+  private void checkStall(int previousBytes, int stalledCount) {
+    int bufferedBytes = actualReadableBytes();
+    if (bufferedBytes != previousBytes) {
+      scheduleStallCheck(bufferedBytes, 0);
+    } else if (stalledCount == 0) {
+      scheduleStallCheck(bufferedBytes, 1);
+    } else {
+      closeWithError(
+          new PhasegateException(
+              ErrorCode.TIMEOUT, "a request has stalled after receivedBytes=" + bufferedBytes));
+    }
+  }
+
   private void endPartialRequest() {
     if (releasePartialRequest != null) {
       releasePartialRequest.run();
       releasePartialRequest = null;
+      Objects.requireNonNull(stallCheck).cancel(/* mayInterruptIfRunning= */ false);
     }
   }
 
