@@ -6,6 +6,7 @@
   which fenced one store and at once ended the waiting commits of both. For 2 s, queries could also return those commits. A fence that rose beside such a commit ended it as well.
 - **Fix.** A write that may change nothing adds `Pipeline.STANDBY_WAIT`: a commit without a put, a load, a replay of dead letters and the removal of a queue. A settlement of no message and a repeated `enforce` wait afterwards.
   The wrapper adds it if a DML statement or a procedure reports no changed row. From cluster version 3 on, the server adds it for a function that a query calls to write an enforced table, and in `wait_for_invalidation`.
+  A handler whose claim is a duplicate need not commit, so its consumer asks the table before it acknowledges the message; that is one more call for such a delivery.
   The coordinator fences both stores, and ends the commits once no lease has been renewed for 3 s. A fence spares a commit that waits for a standby; the step would wait for that standby anyway.
 
 | Way to write a log record | Result |
@@ -17,4 +18,4 @@
 
 - **Cost.** One more statement in the same round trip for those writes. In autocommit mode, one more round trip for a write with no positive update count and no recorded row, such as `INSERT ... RETURNING` on a table that is not enforced.
   A procedure that only reads now waits for the standby. The waiting commits of a former primary end 3 s later; the move to the successor takes as long as before.
-- **Tests.** `CommitOutcomeTest.waitsForStandbyAfterWriteThatChangesNothing`, `fenceSparesCommitThatWaitsForStandby`, `SqlWritersTest.writesThatChangeNoRowWaitForSynchronousStandby`, `FailoverTest.leavesReachablePrimaryWhoseSynchronousStandbyWasPromoted`.
+- **Tests.** `CommitOutcomeTest.waitsForStandbyAfterWriteThatChangesNothing`, `fenceSparesCommitThatWaitsForStandby`, `SqlHandlerTest.acknowledgesDuplicateClaimOnlyAfterStandby`, `SqlWritersTest.writesThatChangeNoRowWaitForSynchronousStandby`, `FailoverTest.leavesReachablePrimaryWhoseSynchronousStandbyWasPromoted`.

@@ -138,7 +138,8 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
 
   private CompletableFuture<Supplier<Lookup<T>>> fetchRow(String rowKey, Caller<T> caller) {
     boolean bypassesCache =
-        RowLoad.mayDependOn(identifyEntry(rowKey))
+        TableReadScope.isActive()
+            || RowLoad.mayDependOn(identifyEntry(rowKey))
             || (caller.transaction() != null && caller.transaction().mayHaveWritten());
     return runner.run(
         // A read falls back from the cache to the table, so only the table shard can stall it.

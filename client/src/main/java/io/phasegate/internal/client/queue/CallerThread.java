@@ -1,5 +1,6 @@
 package io.phasegate.internal.client.queue;
 
+import io.phasegate.internal.client.cache.TableReadScope;
 import io.phasegate.internal.client.operation.BlockingCalls;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -18,13 +19,15 @@ final class CallerThread {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 
   /**
-   * Runs {@code task} on {@code executor}, and fails the future with any exception that it throws.
+   * Runs {@code task} on {@code executor} in the caller's {@link TableReadScope}, and fails the
+   * future with any exception that it throws.
    */
   static <R> CompletableFuture<R> callAsync(Callable<R> task, Executor executor) {
+    boolean readsTable = TableReadScope.isActive();
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return task.call();
+            return TableReadScope.runAction(readsTable, task::call);
           } catch (Exception e) {
             throw new CompletionException(e);
           }

@@ -76,6 +76,9 @@ final class DefaultMessage<T> extends Message<T> {
     if (outcome == CommitResponse.Outcome.SETTLED) {
       throw new MessageSettledException(getId());
     }
+    if (outcome != CommitResponse.Outcome.COMMITTED) {
+      delivery.recordDuplicateClaim();
+    }
     return outcome == CommitResponse.Outcome.COMMITTED;
   }
 

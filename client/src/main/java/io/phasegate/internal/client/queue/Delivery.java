@@ -53,6 +53,7 @@ final class Delivery {
   private volatile boolean fenced;
   private boolean hasRefusedStep;
   private boolean ended;
+  private volatile boolean hasDuplicateClaim;
 
   /**
    * A recovered queue shard delivers messages again that the inbox knows as settled, and only an
@@ -78,6 +79,11 @@ final class Delivery {
   String getMessageId() {
     return QueueRules.formatMessageId(
         partition.getShard(), message.getProducer(), message.getProducerSequence());
+  }
+
+  /** Returns whether the message was committed in a transaction of the table. */
+  boolean isFromTransaction() {
+    return message.getProducer().hasOutboxId();
   }
 
   Envelope getEnvelope() {
@@ -149,6 +155,19 @@ final class Delivery {
                 .map(shard -> client.getFenceLimiter().runTask(() -> fenceShard(shard)))
                 .toList())
         .thenRun(this::markEarlierShardsKnown);
+  }
+
+  void recordDuplicateClaim() {
+    hasDuplicateClaim = true;
+  }
+
+  /**
+   * Completes when no failover can undo a step whose claim was a duplicate. The handler need not
+   * commit the transaction of that claim, and a queue in another store waits for no standby of the
+   * table.
+   */
+  CompletableFuture<Void> confirmDuplicateClaims() {
+    return hasDuplicateClaim ? fenceShard(/* shard= */ 0) : CompletableFuture.allOf();
   }
 
   /** Completes when the queue counts this attempt. Must precede the handler. */

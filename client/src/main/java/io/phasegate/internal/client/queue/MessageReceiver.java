@@ -7,6 +7,7 @@ import io.phasegate.client.queue.MessageSettledException;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.internal.client.cache.TableReadScope;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.ConsumerRequirement;
@@ -191,7 +192,11 @@ final class MessageReceiver<T> {
     }
     return CompletableFuture.completedFuture(delivery)
         .thenApply(this::decodeMessage)
-        .thenCompose(handler::handleMessage)
+        .thenCompose(
+            message ->
+                TableReadScope.runAction(
+                    delivery.isFromTransaction(), () -> handler.handleMessage(message)))
+        .thenCompose(unused -> delivery.confirmDuplicateClaims())
         .handle(
             (result, error) ->
                 error == null

@@ -25,7 +25,8 @@ public final class Outbox {
 
   /**
    * A message that bypasses the outbox is visible before its sender has invalidated the cache. This
-   * delay lets the invalidation precede the handler's reads, unless the sender or the cache stalls.
+   * delay lets the invalidation precede the reads of the threads to which a handler passes work,
+   * unless the sender or the cache stalls. The handler's own thread reads the table.
    */
   private static final long INVALIDATION_DELAY_MILLIS = 50;
 
