@@ -72,7 +72,7 @@ class PostgresChangeTest {
         client.getTable(parents).delete("a").getOrThrow();
         assertThat(cache.get("a").getOrThrow()).isEmpty();
 
-        cluster.executeSql("SET phasegate.epoch = 999; DELETE FROM children");
+        cluster.executeSql("SELECT phasegate.start_edit(''); DELETE FROM children");
         await().atMost(TestCluster.TIMEOUT).until(() -> cache.get("b").getOrThrow().isEmpty());
       }
     }

@@ -598,12 +598,14 @@ class SqlWritersTest {
   }
 
   @Test
-  void invalidatesWriteWithEpochAfterItsCommit() throws Exception {
-    cluster.executeSql(
-        "BEGIN; SET LOCAL phasegate.epoch = %d; UPDATE products SET title = 'new'; COMMIT"
-            .formatted(client.getState().getEpoch()));
+  void refusesWriteWithEpochThatWouldNotWaitForCache() throws Exception {
+    String start = "BEGIN; SET LOCAL phasegate.epoch = " + client.getState().getEpoch();
 
-    waitUntil(() -> getTitle().equals(Optional.of("new")));
+    assertThatThrownBy(
+            () -> cluster.executeSql(start + "; UPDATE products SET title = 'new'; COMMIT"))
+        .hasMessageContaining("phasegate.start_edit");
+
+    assertThat(cluster.executeSql("SELECT title FROM products")).containsExactly("old");
   }
 
   @Test

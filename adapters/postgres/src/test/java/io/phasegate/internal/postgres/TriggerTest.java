@@ -262,7 +262,7 @@ class TriggerTest extends TableFixture {
     assertThatThrownBy(() -> executeSql(edit)).hasMessageContaining("STALE_EPOCH");
     assertThatThrownBy(() -> executeSql("SET phasegate.epoch = 1; TRUNCATE carts"))
         .hasMessageContaining("use DELETE");
-    executeSql("SET phasegate.epoch = 1; " + edit);
+    executeSql("SELECT phasegate.start_edit(''); " + edit);
 
     assertThat(getRow(1, "new1").getRevision()).isGreaterThan(1);
     assertThat(replayInvalidations()).hasSize(12_000).contains("row:1", "row:new6000");

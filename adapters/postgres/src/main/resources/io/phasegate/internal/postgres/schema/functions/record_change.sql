@@ -12,6 +12,14 @@ BEGIN
   ELSIF strpos(nullif(current_setting('phasegate.cached_formats', true), ''),
       ' ' || format_name || ' ') = 0 THEN
     RETURN;
+  ELSIF coalesce(current_setting('phasegate.commit_check', true), '') = ''
+      AND current_setting('application_name') NOT LIKE '%(phasegate)' THEN
+    -- Plain SQL with phasegate.epoch. Only a table with a cache binding has a stamp.
+    IF EXISTS (SELECT FROM phasegate.table_stamps WHERE format = format_name) THEN
+      RAISE 'the rows of format=% are cached, and a write with phasegate.epoch would not wait for their invalidation', format_name
+        USING ERRCODE = 'object_not_in_prerequisite_state',
+        HINT = 'Use phasegate sql, or phasegate.start_edit and phasegate.wait_for_invalidation.';
+    END IF;
   END IF;
   IF change_id IS NULL THEN
     change_id := set_config('phasegate.change_id', phasegate.allocate_revision()::text, true);
