@@ -11,9 +11,10 @@
 | Revoking `TRUNCATE` on the table | The new partition has its own privileges, and was truncated |
 | An empty table with a foreign key to it | `TRUNCATE` is refused, but so is `DROP TABLE` of a partition, which works today |
 
-Adding the trigger in the coordinator's poll would only shorten the interval.
-
 **Fix.** Before a `TRUNCATE`, also one in a `DO` block, the wrapper asks whether the root of each named partition has the fence's trigger, and refuses. That costs one query for each `TRUNCATE`.
-A function or a client without the library can still truncate that partition until `enforce` runs again.
 
-**Tests.** `LaterPartitionTest`.
+**Second fix.** A function or a client without the library could still truncate that partition for as long as nobody repeated `enforce`, and a test asserted it. With each heartbeat, the coordinator now copies the trigger
+to each partition that lacks it (`PartitionTriggers`). It waits 100 ms for the partition's lock, and otherwise tries again. That costs one catalog query a second, and a partition with a long write transaction
+delays its other writers by 100 ms a second until it has the trigger. The time until that poll stays open.
+
+**Tests.** `LaterPartitionTest`, whose `refusesTruncateBeforeNextPoll` is expected to fail.

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.phasegate.core.store.SqlSession;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition that is created after {@code enforce}. */
 class LaterPartitionTest extends SqlTableFixture {
@@ -41,12 +43,34 @@ class LaterPartitionTest extends SqlTableFixture {
 
   /** A partition inherits only row triggers. */
   @Test
-  void letsClientWithoutLibraryTruncate() throws SQLException {
-    executeAs(1, "INSERT INTO items (id) VALUES (1)");
+  @ExpectedToFail(
+      value = "only a superuser's event trigger could act before the coordinator's next poll",
+      withExceptions = AssertionError.class)
+  void refusesTruncateBeforeNextPoll() {
+    assertThatThrownBy(() -> executeSql("TRUNCATE later_items")).hasMessageContaining("use DELETE");
+  }
 
-    executeSql("TRUNCATE later_items");
+  @Test
+  void refusesTruncateOfNestedPartitionAfterPolls() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE "Outer?" PARTITION OF items FOR VALUES IN (1) PARTITION BY LIST (id);
+        CREATE TABLE nested_items PARTITION OF "Outer?" DEFAULT
+        """);
 
-    assertThat(executeSql("TABLE items")).isEmpty();
+    TestDatabase.waitUntil(
+        () -> {
+          POSTGRES.table.repairTriggers();
+          return executeSql("SELECT oid FROM pg_trigger WHERE tgname = 'phasegate_fence'").size()
+              == 4;
+        });
+
+    executeAs(1, "INSERT INTO nested_items (id) VALUES (1)");
+    for (String partition : List.of("later_items", "nested_items")) {
+      assertThatThrownBy(
+              () -> executeSql("SET session_replication_role = replica; TRUNCATE " + partition))
+          .hasMessageContaining("use DELETE");
+    }
   }
 
   @Test

@@ -223,6 +223,7 @@ public abstract class PostgresStore implements FencedStore {
             state -> {
               if (!state.getSuspended() && state.getFence().hasCluster()) {
                 completeUpgrade(state.getFence());
+                repairTriggers();
               }
               return state;
             });
@@ -230,6 +231,11 @@ public abstract class PostgresStore implements FencedStore {
 
   /** Starts what remains to do for the data of an earlier release. Called with each heartbeat. */
   public void completeUpgrade(FleetState fence) {}
+
+  /**
+   * Starts to add the triggers that an application's DDL has left out. Called with each heartbeat.
+   */
+  public void repairTriggers() {}
 
   /** Returns {@code initialResult} until the cluster's first fence has created the schema. */
   private <R> CompletableFuture<R> pollDatabase(

@@ -57,6 +57,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 
@@ -67,6 +68,7 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
 
   public final CheckedConnections checkedConnections = new CheckedConnections();
   private final RowReads reads = new RowReads();
+  private final AtomicBoolean isRepairRunning = new AtomicBoolean();
   private final KeyReservations reservations;
   private final SqlTableColumns sqlTables;
   public final BuildStatements buildStatements;
@@ -90,6 +92,14 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   public CompletableFuture<Empty> baselineTable(TableMapping mapping) {
     return callIdentified(
         CallClass.COUNT, pipeline -> TableBaseline.baselineTable(pipeline, mapping));
+  }
+
+  @Override
+  public void repairTriggers() {
+    if (isRepairRunning.compareAndSet(false, true)) {
+      callUnfenced(CallClass.BACKGROUND, PartitionTriggers::addMissingTriggers)
+          .whenComplete((unused, error) -> isRepairRunning.set(false));
+    }
   }
 
   /** Returns the fence, also while the store is suspended. Changes nothing. */
