@@ -157,6 +157,10 @@ class HttpInterfaceTest {
       assertThat(readBody(COORDINATOR, path, 403)).contains("role=APPLICATION");
     }
 
+    useCertificate(cluster.config.tlsDirectory(), "monitor");
+    readBody("table-1", "/metrics", 200);
+    assertThat(readBody(COORDINATOR, "/api/status", 403)).contains("names no role");
+
     CertificateAuthority.createCertificates(directory.resolve("other-cluster"));
     useCertificate(directory.resolve("other-cluster"), "operator");
     assertThatThrownBy(() -> readBody(COORDINATOR, "/health", 200)).isInstanceOf(IOException.class);

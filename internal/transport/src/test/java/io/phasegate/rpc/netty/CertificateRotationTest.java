@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replaces the files of a running node and application, which each have their own directory. */
 class CertificateRotationTest extends TransportFixture {
@@ -102,6 +103,19 @@ class CertificateRotationTest extends TransportFixture {
     Thread.sleep(Math.max(0, Duration.between(Instant.now(), notBefore).toMillis()) + 1100);
 
     assertServing(startTransport(futureDirectory, Role.OPERATOR).openChannel(nodeAddress));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an open connection is not verified again",
+      withExceptions = AssertionError.class)
+  void refusesOpenConnectionOfAuthorityThatWasRemoved() throws IOException {
+    RpcChannel openChannel = application.openChannel(nodeAddress);
+    assertServing(openChannel);
+    copyFiles(newDirectory, nodeDirectory, "ca.crt", "table.crt", "table.key");
+    assertRefused(oldDirectory);
+
+    assertFailure(callMethod(openChannel, ECHO), ErrorCode.UNAVAILABLE);
   }
 
   @Test

@@ -18,9 +18,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +53,36 @@ class MutualTlsTest extends TransportFixture {
           .hasMessageContaining("COORDINATOR");
       assertServing(channel);
     }
+  }
+
+  @Test
+  void monitorCertificateCanCallNoMethod() throws IOException {
+    for (String extension : List.of(".crt", ".key")) {
+      Files.copy(
+          tlsDirectory.resolve("monitor" + extension),
+          tlsDirectory.resolve("operator" + extension),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    assertThat(callMethod(createRoleTransport(Role.OPERATOR).openChannel(nodeAddress), ECHO))
+        .failsWithin(TIMEOUT);
+  }
+
+  @Test
+  void syncsEveryFileBeforeTheAuthorityAppears(@TempDir Path directory) throws IOException {
+    Path certificates = directory.resolve("tls");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      CertificateAuthority.createCertificates(certificates);
+      recording.dump(directory.resolve("events.jfr"));
+    }
+
+    assertThat(
+            RecordingFile.readAllEvents(directory.resolve("events.jfr")).stream()
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .map(event -> Path.of(event.getString("path")).getFileName().toString()))
+        .containsSubsequence("table.key", "table.crt", "ca.crt.tmp", "tls", "tls");
   }
 
   @Test

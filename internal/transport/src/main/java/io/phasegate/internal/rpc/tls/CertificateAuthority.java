@@ -3,8 +3,10 @@ package io.phasegate.internal.rpc.tls;
 import io.phasegate.rpc.Role;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -13,6 +15,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -33,6 +37,9 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 public final class CertificateAuthority {
   private static final Duration VALIDITY = Duration.ofDays(3650);
 
+  /** It names no role, so only the HTTP paths that accept every certificate answer it. */
+  private static final String MONITOR_NAME = "monitor";
+
   /** Backdates certificates, so that a machine whose clock is behind accepts them. */
   private static final Duration BACKDATING = Duration.ofDays(365);
 
@@ -47,8 +54,9 @@ public final class CertificateAuthority {
   private CertificateAuthority() {}
 
   /**
-   * Writes {@code ca.crt}, and a certificate and key per role, unless {@code ca.crt} exists. The
-   * authority's own key is discarded, so nobody can issue a further certificate.
+   * Durably writes {@code ca.crt}, and a certificate and key per role and for monitoring, unless
+   * {@code ca.crt} exists. The authority's own key is discarded, so nobody can issue a further
+   * certificate.
    */
   public static void createCertificates(Path tlsDirectory) throws IOException {
     createCertificates(tlsDirectory, Instant.now().minus(BACKDATING));
@@ -70,11 +78,15 @@ public final class CertificateAuthority {
           TlsCredentials.getSubject(TlsCredentials.AUTHORITY_NAME + "-" + UUID.randomUUID());
       ContentSigner signer =
           new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
+      Map<String, Boolean> isServerByName = new TreeMap<>(Map.of(MONITOR_NAME, false));
       for (Role role : Role.values()) {
-        String name = TlsCredentials.getName(role);
+        isServerByName.put(TlsCredentials.getName(role), role.isServer());
+      }
+      for (Map.Entry<String, Boolean> subject : isServerByName.entrySet()) {
+        String name = subject.getKey();
         KeyPair keys = generator.generateKeyPair();
         KeyPurposeId[] purposes =
-            role.isServer()
+            subject.getValue()
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
         writePem(
@@ -89,13 +101,18 @@ public final class CertificateAuthority {
                 .addExtension(Extension.subjectAlternativeName, false, SERVER_NAMES)
                 .build(signer));
       }
-      // Written last, so that an interrupted run is repeated in full.
+      // Appears last and whole, so that an interrupted run is repeated in full.
+      Path temporaryFile = tlsDirectory.resolve(authorityFile.getFileName() + ".tmp");
       writePem(
-          authorityFile,
+          temporaryFile,
           "rw-r--r--",
           createBuilder(issuer, issuer, authorityKeys, notBefore)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .build(signer));
+      syncPath(tlsDirectory);
+      Files.move(temporaryFile, authorityFile, StandardCopyOption.ATOMIC_MOVE);
+      syncPath(tlsDirectory);
+      syncPath(tlsDirectory.resolve(".."));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException(
           "cannot create certificates in tlsDirectory=" + tlsDirectory, e);
@@ -119,6 +136,13 @@ public final class CertificateAuthority {
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
     try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
       writer.writeObject(content);
+    }
+    syncPath(file);
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(/* metaData= */ true);
     }
   }
 }

@@ -64,14 +64,20 @@ final class HttpSecurity {
     if (credentials == null) {
       return;
     }
-    Role role =
-        TlsCredentials.getPeerRole(
-            ServletContextRequest.getServletContextRequest(request.req())
-                .getConnectionMetaData()
-                .getConnection()
-                .getEndPoint()
-                .getSslSessionData()
-                .sslSession());
+    Role role;
+    try {
+      role =
+          TlsCredentials.getPeerRole(
+              ServletContextRequest.getServletContextRequest(request.req())
+                  .getConnectionMetaData()
+                  .getConnection()
+                  .getEndPoint()
+                  .getSslSessionData()
+                  .sslSession());
+    } catch (SSLPeerUnverifiedException e) {
+      throw new PhasegateException(
+          ErrorCode.PERMISSION_DENIED, e.getMessage() + " that may read path=" + request.path());
+    }
     if (!method.allowedRoles().contains(role)) {
       throw new PhasegateException(
           ErrorCode.PERMISSION_DENIED, "role=" + role + " may not read path=" + request.path());
