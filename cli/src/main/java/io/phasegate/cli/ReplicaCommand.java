@@ -2,21 +2,29 @@ package io.phasegate.cli;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.Stores;
 import io.phasegate.internal.consensus.RaftMethods;
 import io.phasegate.internal.consensus.protocol.TrustDiskRequest;
 import io.phasegate.internal.consensus.protocol.TrustDiskResponse;
+import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.internal.node.http.AdminJson;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.netty.NettyTransport;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,6 +51,48 @@ final class ReplicaCommand {
       },
       footer = {"%nExample:", "  phasegate replica finish-restore"})
   static final class FinishRestore extends MutatingCommand {
+    @Option(
+        names = "--accept-data-loss",
+        description =
+            "Resume although only some table shards were restored. The steps that they have lost may not run again.")
+    private boolean acceptsDataLoss;
+
+    @Override
+    void checkPreconditions(AdminClient admin) {
+      if (!acceptsDataLoss) {
+        callStores((environment, stores) -> checkTableIsWhole(stores));
+      }
+    }
+
+    /** An intact shard knows a message as settled, so its step in a restored shard is skipped. */
+    private static List<RecoveryState> checkTableIsWhole(Stores stores) {
+      FencedStore table = stores.getAll().get(StoreKind.TABLE);
+      if (table == null
+          || table.getShardCount() == 1
+          || stores.getAll().get(StoreKind.QUEUE) == null) {
+        return List.of();
+      }
+      List<RecoveryState> states =
+          Futures.collectResults(
+                  IntStream.range(0, table.getShardCount())
+                      .mapToObj(table::getRecoveryState)
+                      .toList())
+              .join();
+      List<Integer> intactShards =
+          IntStream.range(0, states.size())
+              .filter(shard -> !states.get(shard).getSuspended())
+              .boxed()
+              .toList();
+      if (!intactShards.isEmpty()
+          && states.stream().anyMatch(RecoveryState::getHasUnfinishedRestore)) {
+        throw new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION,
+            "table shards=%s are not restored, so the steps that the other shards have lost may not run again; restore those too, or add --accept-data-loss"
+                .formatted(intactShards));
+      }
+      return states;
+    }
+
     @Override
     void setAction(AdminCommand.Builder command) {
       command.setFinishRestore(Empty.getDefaultInstance());

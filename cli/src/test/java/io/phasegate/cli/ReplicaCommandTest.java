@@ -2,8 +2,10 @@ package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.consensus.RaftHost;
 import io.phasegate.internal.consensus.SystemDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,38 @@ class ReplicaCommandTest {
       assertThat(dataDirectory.resolve(emptiedId).resolve("raft/audit.log"))
           .content()
           .contains("disks-lost");
+    }
+  }
+
+  @Test
+  void finishesRestoreOfSomeTableShardsOnlyIfTheLossIsAccepted() throws Exception {
+    Path clusterFile =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            """
+            dataDirectory: data
+            coordinator: {nodes: %s}
+            table: {shards: 2, replicas: 1, nodes: %s}
+            queue: {shards: 1, replicas: 1, nodes: %s}
+            """
+                .formatted(
+                    TestCluster.formatNodes("coordinator", 1),
+                    TestCluster.formatNodes("table", 2),
+                    TestCluster.formatNodes("queue", 1)));
+    try (TestCluster cluster = new TestCluster(clusterFile).startAllNodes()) {
+      cluster.stopNode("table-1");
+      RaftHost.markRestored(new SystemDisk(), cluster.config.dataDirectory().resolve("table-1"));
+      cluster.startNode("table-1");
+      TestCluster.waitUntil(() -> cluster.runSuccessfully("status").contains("finish-restore"));
+
+      assertThat(
+              cluster
+                  .runCommand("replica finish-restore")
+                  .expectExitCode(ExitCode.REFUSED)
+                  .errors())
+          .contains("shards=[1] are not restored");
+      cluster.runSuccessfully("replica finish-restore --accept-data-loss");
+      cluster.waitUntilReady("table-1");
     }
   }
 

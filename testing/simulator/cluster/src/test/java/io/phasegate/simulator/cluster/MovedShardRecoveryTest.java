@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores and empties disks after replicas have moved. */
 class MovedShardRecoveryTest extends MoveFixture {
@@ -269,6 +270,27 @@ class MovedShardRecoveryTest extends MoveFixture {
     checkBalances(worker, 200);
     waitForMoves();
     checkBalances(worker, 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unmarked snapshots begin no recovery, so the coordinator awaits no node of the move",
+      withExceptions = AssertionError.class)
+  void coordinatorOnUnmarkedSnapshotsKeepsReassignmentThatItHasForgotten() {
+    Map<String, SimulatedDisk> images = createCoordinatorImagesInFencing();
+    int shard = findFencedShard();
+    simulation.getNetwork().partitionHosts(List.copyOf(images.keySet()), List.of(INITIAL_IDS));
+    simulation.runUntil(
+        () -> getShard("table-4", shard).getMove().getStage() == ReplicaMove.Stage.JOINING,
+        Duration.ofMinutes(1));
+    simulation.getNetwork().healPartitions();
+    isolateNode("table-4");
+    images.keySet().forEach(nodeId -> cluster.getNode(nodeId).getProcess().kill());
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    simulation.runFor(Duration.ofMinutes(1));
+
+    // After an undo, the quorums with the source need not intersect those with the target.
+    assertThat(findFencedShard()).isEqualTo(shard);
   }
 
   /** Returns as soon as a move to table-4 is in FENCING. */
