@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.protocol.Attachment;
 import io.phasegate.protocol.ErrorCode;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -132,7 +131,8 @@ final class AttachmentWriter {
       Map<Long, Attachment> attachments = appendAbsentAttachments(batch);
       failureReason = null;
       batch.forEach(write -> write.result().complete(attachments.get(write.attachmentId())));
-    } catch (UncheckedIOException e) {
+    } catch (RuntimeException | Error e) {
+      // The leader proposes nothing for a write whose future never completes.
       String reason = "attachment write failed: " + e.getMessage();
       if (failureReason == null) {
         LOGGER.error("Writing an attachment of group={} failed", group.groupId(), e);

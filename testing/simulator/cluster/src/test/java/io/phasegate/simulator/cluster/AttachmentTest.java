@@ -173,6 +173,28 @@ class AttachmentTest {
   }
 
   @Test
+  void followerRepeatsWriteThatFailedWithUnexpectedException() {
+    SimulatedNode follower = nodes.get(2);
+    follower.getProcess().kill();
+    runUntilStage(Stage.CONTRACTED);
+    follower
+        .getDisk()
+        .setFull(
+            file -> {
+              if (file.toString().endsWith(".attachments")) {
+                throw new IllegalStateException("injected");
+              }
+              return false;
+            });
+    follower.restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(follower.findUnreadyReason().orElse("")).contains("write failed: injected");
+    follower.getDisk().setFull(false);
+    simulation.runUntil(follower::isReady, TIMEOUT);
+  }
+
+  @Test
   void deletesFilesOfDiscardedCopyAndRestartsWithoutThem() {
     runUntilStage(Stage.MIGRATED);
     simulation.runFor(COLLECTION_TIME);

@@ -162,6 +162,29 @@ class BackupTest extends MoveFixture {
   }
 
   @Test
+  void startsAgainIfSnapshotNeverEnds() {
+    SimulatedBackup backup = new SimulatedBackup(simulation, cluster);
+    runUntilCall(BackupMethods.OPEN_EXPORT, "table").stallWorkerPool("raft-background");
+
+    simulation.runUntil(
+        () -> backup.progressLines.stream().anyMatch(line -> line.contains("within timeout=")),
+        Duration.ofMinutes(6));
+  }
+
+  @Test
+  void releasesExportsOfDiskThatBecomesFull() {
+    SimulatedBackup backup = new SimulatedBackup(simulation, cluster);
+    runUntilCall(BackupMethods.PAUSE_APPENDS, "table");
+    backup.process.pause();
+    cluster.getNodes().forEach(node -> node.getDisk().setUsableBytes(0));
+    simulation.runFor(Duration.ofSeconds(2));
+    backup.process.resume();
+    simulation.awaitResult(backup.result);
+
+    assertThat(backup.progressLines).anyMatch(line -> line.contains("the disk has become full"));
+  }
+
+  @Test
   void refusesBackupWithAnyFileMissingTruncatedOrChanged() {
     writeRepeatedly();
     SimulatedBackup backup = takeBackup();
