@@ -6,8 +6,8 @@ Found by an independent tester (a model). Case: `lifecycle/later-backup-accepts-
 
 **Cause.** The epoch's offset rises with the age of the backup, so a newer backup starts lower. A fence accepts every later epoch.
 
-**Fix.** A table or queue shard, built-in or on PostgreSQL, refuses a request with another [lineage ID](../restore-identity.md#processes) as stale. The process repeats it once the coordinator has heard of its epoch and continued above it.
+**Fix.** A table or queue shard, built-in or on PostgreSQL, refuses a request with another [lineage ID](../restore-identity.md#processes) as stale. The process repeats it once the coordinator has heard of its epoch and continued above it. An equal epoch of another lineage counts as a later one.
 
 **Cost.** One comparison for each request, and a lookup after a cluster's first recovery.
 
-**Tests.** `RepeatedRestoreTest.refusesProcessWithLaterEpochOfEarlierRestore`.
+**Tests.** `RepeatedRestoreTest.refusesProcessWithLaterEpochOfEarlierRestore`, `MemberWitnessTest`.

@@ -68,7 +68,7 @@ class RelayRolesTest {
         new NodeConfig("relay-1", new Address("127.0.0.1", FreePorts.allocatePort()), 0);
 
     try (SystemEnvironment environment = new SystemEnvironment();
-        Transport server = new NettyTransport(1, TlsCredentials.load(directory, Role.TABLE));
+        Transport server = new NettyTransport(1, TlsCredentials.load(directory, Role.CACHE));
         Transport caller = new NettyTransport(1, TlsCredentials.load(directory, callerRole));
         Listener listener = server.listen(new Address("127.0.0.1", 0), handlers);
         Node node =
@@ -107,7 +107,8 @@ class RelayRolesTest {
         "test",
         directory,
         directory,
-        new CoordinatorConfig(List.of(new NodeConfig("coordinator-1", storeAddress, 0)), TIMEOUT),
+        new CoordinatorConfig(
+            List.of(new NodeConfig("coordinator-1", new Address("127.0.0.1", 1), 0)), TIMEOUT),
         Map.of(StoreKind.CACHE, cache),
         new RelayConfig(List.of(relay), 1, Duration.ofMillis(5)));
   }

@@ -88,6 +88,7 @@ public final class NettyTransport implements Transport {
           BACKGROUND_THREAD_COUNT, new BackgroundThreadFactory("phasegate-io-background"));
 
   private final @Nullable TlsCredentials credentials;
+  private final ServerRoles serverRoles;
   private volatile @Nullable LongSupplier writeDelayMillis;
   private volatile LocalIdentity identity;
   private volatile Supplier<ConnectionLimiter> limiterFactory =
@@ -106,6 +107,7 @@ public final class NettyTransport implements Transport {
         credentials,
         () -> CoalescingSelectStrategy.createForSender(BatchPolicy.NONE),
         List.of(),
+        ServerRoles.UNKNOWN,
         LocalIdentity.UNKNOWN,
         /* opensBulkConnections= */ true);
   }
@@ -115,8 +117,10 @@ public final class NettyTransport implements Transport {
       @Nullable TlsCredentials credentials,
       SelectStrategyFactory selectStrategies,
       List<List<Address>> affinityGroups,
+      ServerRoles serverRoles,
       LocalIdentity identity,
       boolean opensBulkConnections) {
+    this.serverRoles = serverRoles;
     this.opensBulkConnections = opensBulkConnections;
     this.identity = identity;
     this.credentials = credentials;
@@ -146,6 +150,7 @@ public final class NettyTransport implements Transport {
             tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
             createSelectStrategies(cluster, role),
             role == Role.APPLICATION ? cluster.listQuorumGroups() : List.of(),
+            ServerRoles.fromConfig(cluster),
             LocalIdentity.fromConfig(cluster),
             /* opensBulkConnections= */ true);
     transport.setLimiterFactory(() -> ConnectionLimiter.createForProcess(role));
@@ -167,6 +172,7 @@ public final class NettyTransport implements Transport {
                 .withClientCertificate(TlsCredentials.load(tlsDirectory, Role.APPLICATION)),
         createSelectStrategies(cluster, Role.RELAY),
         List.of(),
+        ServerRoles.fromConfig(cluster),
         LocalIdentity.fromConfig(cluster),
         // A relay exists to bound the connections of each store node.
         /* opensBulkConnections= */ false);
@@ -311,9 +317,11 @@ public final class NettyTransport implements Transport {
     return identity;
   }
 
-  void addClientTls(Channel channel) {
+  void addClientTls(Channel channel, Address address) {
     if (credentials != null) {
-      channel.pipeline().addLast(credentials.createClientHandler(channel.alloc()));
+      SslHandler tls = credentials.createClientHandler(channel.alloc());
+      serverRoles.verifyServer(channel, tls, address, getPlacement());
+      channel.pipeline().addLast(tls);
     }
   }
 

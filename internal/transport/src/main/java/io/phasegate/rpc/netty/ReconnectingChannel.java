@@ -143,7 +143,7 @@ final class ReconnectingChannel implements RpcChannel {
   }
 
   private void initializeConnection(Channel channel) {
-    transport.addClientTls(channel);
+    transport.addClientTls(channel, address);
     ClientConnection created =
         new ClientConnection(
             channel,

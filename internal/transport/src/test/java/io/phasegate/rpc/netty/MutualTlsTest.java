@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.StringValue;
 import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.rpc.PeerRefusals;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcChannel;
@@ -20,7 +23,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -53,6 +58,30 @@ class MutualTlsTest extends TransportFixture {
           .hasMessageContaining("COORDINATOR");
       assertServing(channel);
     }
+  }
+
+  @Test
+  void sendsNoRequestToServerWithCertificateOfAnotherKindOfNode() {
+    AtomicInteger requestCount = new AtomicInteger();
+    handlers.observeRequests(ECHO, () -> requestCount::incrementAndGet);
+    ClusterConfig cluster =
+        new ClusterConfig(
+            "test",
+            tlsDirectory,
+            tlsDirectory,
+            new CoordinatorConfig(
+                List.of(new NodeConfig("coordinator-1", nodeAddress, 0)),
+                CoordinatorConfig.DEFAULT_SESSION_TIMEOUT),
+            Map.of());
+
+    try (Transport transport = NettyTransport.create(cluster, Role.APPLICATION, 1)) {
+      assertThat(
+              assertFailure(
+                  callMethod(transport.openChannel(nodeAddress), ECHO), ErrorCode.UNAVAILABLE))
+          .hasMessageContainingAll("role=TABLE", "[COORDINATOR]");
+    }
+    assertServing(createRoleTransport(Role.APPLICATION).openChannel(nodeAddress));
+    assertThat(requestCount).hasValue(1);
   }
 
   @Test

@@ -39,12 +39,10 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.StoreKind;
-import io.phasegate.rpc.Role;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Serves the session and operator methods by passing each request to the replica's loop. */
 final class CoordinatorEndpoint {
@@ -131,7 +129,11 @@ final class CoordinatorEndpoint {
   /** Returns the leader, unless {@code heartbeat} shows that it was restored. */
   private Leader checkEpoch(Heartbeat heartbeat) {
     Leader leader = replica.getLeader();
-    MemberWitness.checkEpoch(leader.getTerm(), heartbeat.getClusterId(), heartbeat.getKnownEpoch());
+    MemberWitness.checkEpoch(
+        leader.getTerm(),
+        heartbeat.getClusterId(),
+        heartbeat.getKnownEpoch(),
+        heartbeat.getLineageId());
     MemberWitness.checkTermCount(
         leader.getTerm(),
         heartbeat.getClusterId(),
@@ -143,20 +145,26 @@ final class CoordinatorEndpoint {
   private CompletableFuture<Directive> registerMember(Peer peer, RegisterRequest request) {
     RequestChecks.checkRegistration(request);
     SessionSecrets.checkSecret(request.getIdentity().getSessionId(), request.getSessionSecret());
-    if (request.getKind() == MemberKind.NODE
-        && Stream.of(Role.values()).filter(Role::isServer).noneMatch(peer::hasRole)) {
-      throw new PhasegateException(
-          ErrorCode.PERMISSION_DENIED, "kind=NODE requires the certificate of a node");
+    if (request.getKind() == MemberKind.NODE) {
+      roster.checkRole(peer::hasRole, request.getIdentity());
     }
     RegisterRequest loggedRequest =
-        request.toBuilder().clearSessionSecret().clearKnownEpoch().clearClusterId().build();
+        request.toBuilder()
+            .clearSessionSecret()
+            .clearKnownEpoch()
+            .clearClusterId()
+            .clearLineageId()
+            .build();
     CompletableFuture<?> checked =
         request.getKnownEpoch() == 0
             ? CompletableFuture.allOf()
             : replica.callLeader(
                 leader -> {
                   MemberWitness.checkEpoch(
-                      leader.getTerm(), request.getClusterId(), request.getKnownEpoch());
+                      leader.getTerm(),
+                      request.getClusterId(),
+                      request.getKnownEpoch(),
+                      request.getLineageId());
                   return request;
                 });
     return checked

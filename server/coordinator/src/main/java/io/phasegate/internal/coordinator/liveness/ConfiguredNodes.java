@@ -10,11 +10,16 @@ import io.phasegate.internal.config.Placement;
 import io.phasegate.internal.coordinator.state.MemberRegistry;
 import io.phasegate.internal.membership.DirectLinks;
 import io.phasegate.internal.protocol.EvictMembers;
+import io.phasegate.internal.protocol.NodePlacement;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.Role;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -27,8 +32,12 @@ public final class ConfiguredNodes {
   private final List<String> coordinatorIds;
   private final List<NodeConfig> cacheNodes;
   private final List<StoreKind> builtInStores;
+  private final ClusterConfig cluster;
+  private final KnownPlacement placement;
 
   public ConfiguredNodes(ClusterConfig cluster, KnownPlacement placement) {
+    this.cluster = cluster;
+    this.placement = placement;
     nodes =
         placement.deriveFromNodes(
             entries ->
@@ -91,6 +100,34 @@ public final class ConfiguredNodes {
             "address=" + replacement.getAddress() + " belongs to nodeId=" + node.id());
       }
     }
+  }
+
+  /**
+   * Throws PERMISSION_DENIED unless the caller has the role of the node that it claims to be. A
+   * node that the cluster does not know yet needs the role that its service names.
+   */
+  public void checkRole(Predicate<Role> hasRole, MemberIdentity identity) {
+    Optional<Role> role = findRole(identity.getInstance());
+    if (Stream.of(Role.COORDINATOR, Role.TABLE, Role.QUEUE, Role.CACHE)
+        .filter(candidate -> identity.getService().equalsIgnoreCase("phasegate-" + candidate))
+        .filter(candidate -> role.orElse(candidate) == candidate)
+        .noneMatch(hasRole)) {
+      throw new PhasegateException(
+          ErrorCode.PERMISSION_DENIED,
+          "kind=NODE requires the certificate of a node with the role of nodeId=%s and service=%s"
+              .formatted(identity.getInstance(), identity.getService()));
+    }
+  }
+
+  private Optional<Role> findRole(String nodeId) {
+    if (coordinatorIds.contains(nodeId)) {
+      return Optional.of(Role.COORDINATOR);
+    }
+    return cluster.stores().keySet().stream()
+        .filter(kind -> cluster.getStore(kind).findNode(nodeId).isPresent())
+        .findFirst()
+        .or(() -> placement.getEntries().findNode(nodeId).map(NodePlacement::getStore))
+        .map(Role::forStore);
   }
 
   /** Throws NOT_FOUND unless {@code nodeId} is a built-in cache node. */

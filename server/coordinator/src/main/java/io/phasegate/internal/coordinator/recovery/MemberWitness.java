@@ -47,8 +47,10 @@ public final class MemberWitness {
    * Throws if a member of this cluster has an epoch that is not committed, and then starts a
    * recovery. Call it on the coordinator's loop.
    */
-  public static void checkEpoch(LeaderTerm term, long clusterId, long knownEpoch) {
+  public static void checkEpoch(
+      LeaderTerm term, long clusterId, long reportedEpoch, long lineageId) {
     FleetState committed = term.getState().getSteps().getCommittedState();
+    long knownEpoch = getEpochToExceed(committed, reportedEpoch, lineageId);
     if (knownEpoch <= committed.getEpoch()
         || clusterId == 0
         || clusterId != committed.getCluster().getId()) {
@@ -67,5 +69,13 @@ public final class MemberWitness {
         LogCommand.newBuilder().setObservedFenceEpoch(knownEpoch).setObservedByMember(true));
     throw new PhasegateException(
         ErrorCode.UNAVAILABLE, description + ", which may have been restored");
+  }
+
+  /** A member would keep an equal epoch of another restore, which every shard refuses. */
+  static long getEpochToExceed(FleetState committed, long reportedEpoch, long lineageId) {
+    return reportedEpoch == committed.getEpoch()
+            && Generations.areDifferentLineages(lineageId, Generations.getLineageId(committed))
+        ? reportedEpoch + 1
+        : reportedEpoch;
   }
 }
