@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Declares the disk full while it still has room for elections, deletes and flushes. A ballast file
  * holds a part of that room, and is deleted then, because another program can take all free space.
- * {@link #isFull} is thread-safe.
+ * {@link #isFull} and {@link #isLow} are thread-safe.
  */
 final class DiskReserve implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskReserve.class);
@@ -31,6 +31,9 @@ final class DiskReserve implements AutoCloseable {
   /** With this multiple of the reserve free, no node fills the disk in a long interval. */
   private static final int AMPLE_RESERVE_MULTIPLE = 4;
 
+  /** Below this multiple of the reserve, the remaining space is for applications' writes. */
+  private static final int LOW_RESERVE_MULTIPLE = 2;
+
   private final Disk disk;
   private final Path directory;
   private final Path ballastFile;
@@ -38,6 +41,7 @@ final class DiskReserve implements AutoCloseable {
   private final long reserveBytes;
   private long ballastBytes;
   private volatile boolean full;
+  private volatile boolean low;
 
   /** Deletes the ballast at once if the disk is full, so that the node can start. */
   DiskReserve(Environment environment, Disk disk, Path directory) {
@@ -59,6 +63,11 @@ final class DiskReserve implements AutoCloseable {
     return full;
   }
 
+  /** Returns whether the disk is full, or so close to it that a backfill must wait. */
+  boolean isLow() {
+    return low;
+  }
+
   private void sampleRepeatedly(LongSupplier logBytes) {
     Duration interval = LONG_INTERVAL;
     try {
@@ -77,6 +86,7 @@ final class DiskReserve implements AutoCloseable {
 
   /** The state ends a quarter above the reserve, so that it does not change with each flush. */
   private void updateState(long usableBytes) {
+    low = usableBytes < LOW_RESERVE_MULTIPLE * reserveBytes - ballastBytes;
     boolean wasFull = full;
     full = usableBytes < (wasFull ? reserveBytes / 4 * 5 : reserveBytes - ballastBytes);
     if (full) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
@@ -77,15 +78,31 @@ final class GroupHandle<R> implements RaftGroup<R> {
 
   @Override
   public void checkDiskSpace() {
+    checkMajorityHasSpace(
+        group.host().diskReserve().isFull(),
+        group.host().peerMonitor()::isDiskFull,
+        "group=%d accepts only reads and deletes, because the disks of nodes=%s are full; add disk space");
+  }
+
+  @Override
+  public void checkBackfillSpace() {
+    checkMajorityHasSpace(
+        group.host().diskReserve().isLow(),
+        group.host().peerMonitor()::isDiskLow,
+        "group=%d accepts no conversions, because applications need the remaining disk space of nodes=%s; add disk space");
+  }
+
+  private void checkMajorityHasSpace(
+      boolean lacksOwnSpace, Predicate<String> lacksPeerSpace, String messageFormat) {
     PeerMonitor peers = group.host().peerMonitor();
     List<String> fullNodeIds = new ArrayList<>();
     int writableCount = 1;
-    if (group.host().diskReserve().isFull()) {
+    if (lacksOwnSpace) {
       fullNodeIds.add(group.getNodeId());
       writableCount = 0;
     }
     for (String peerId : group.getPeerIds()) {
-      if (peers.isDiskFull(peerId)) {
+      if (lacksPeerSpace.test(peerId)) {
         fullNodeIds.add(peerId);
       } else if (!peers.isSuspected(peerId)) {
         writableCount++;
@@ -95,9 +112,7 @@ final class GroupHandle<R> implements RaftGroup<R> {
         && isLeader()
         && writableCount <= group.getMembers().getSlotCount() / 2) {
       throw new PhasegateException(
-          ErrorCode.DISK_FULL,
-          "group=%d accepts only reads and deletes, because the disks of nodes=%s are full; add disk space"
-              .formatted(group.groupId(), fullNodeIds));
+          ErrorCode.DISK_FULL, messageFormat.formatted(group.groupId(), fullNodeIds));
     }
   }
 

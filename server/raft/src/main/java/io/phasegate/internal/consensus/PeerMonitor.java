@@ -154,6 +154,11 @@ final class PeerMonitor implements AutoCloseable {
     return pingsByPeerId.getOrDefault(nodeId, NodePing.getDefaultInstance()).getDiskFull();
   }
 
+  boolean isDiskLow(String nodeId) {
+    return isDiskFull(nodeId)
+        || pingsByPeerId.getOrDefault(nodeId, NodePing.getDefaultInstance()).getDiskLow();
+  }
+
   boolean isSlow(String nodeId) {
     return pingsByPeerId.getOrDefault(nodeId, NodePing.getDefaultInstance()).getSlow();
   }

@@ -69,6 +69,9 @@ public interface RaftGroup<R> {
    */
   void checkDiskSpace();
 
+  /** Like {@link #checkDiskSpace}, but throws while the disks still have room for other writes. */
+  void checkBackfillSpace();
+
   /** Returns the loop that applies entries. Other groups share it, so its tasks must be short. */
   EventLoop getLoop();
 

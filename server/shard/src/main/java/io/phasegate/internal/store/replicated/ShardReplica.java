@@ -139,7 +139,7 @@ record ShardReplica(
   CompletableFuture<MessageLite> writeConversion(PackedConversion conversion) {
     RpcMethod<?, ?> method = StoreMethods.CONVERT_RECORDS;
     if (!conversion.hasStaging()) {
-      group.checkDiskSpace();
+      group.checkBackfillSpace();
     }
     if (!AttachedPages.hasStagedPages(conversion)) {
       return write(method, ShardCommands.wrapPackedRequest(conversion), CommandOrigin.NONE);

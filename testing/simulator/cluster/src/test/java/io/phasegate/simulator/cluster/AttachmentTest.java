@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of the files that hold a table's staged pages. */
 class AttachmentTest {
@@ -251,6 +252,25 @@ class AttachmentTest {
     cluster.contractChange(FORMAT);
     assertRowsSurviveRestarts();
     assertThat(nodes).allSatisfy(node -> assertThat(listFiles(node)).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void leavesLastDiskSpaceOfMajorityToApplications(int ampleNodeIndex) {
+    nodes.forEach(node -> node.getDisk().setUsableBytes(3L << 29));
+    nodes.get(ampleNodeIndex).getDisk().setUsableBytes(Long.MAX_VALUE);
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.startChange(FORMAT, 2);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.MIGRATING);
+    assertThat(cluster.getChangeStatus(FORMAT).toString())
+        .contains("applications need the remaining disk space");
+    Table<ItemV2> table = worker.client().getTable(DUAL_BUILD);
+    simulation.awaitResult(table.putAsync("key-0", new ItemV2(0, createText(0)))).getOrThrow();
+
+    nodes.forEach(node -> node.getDisk().setUsableBytes(Long.MAX_VALUE));
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
   }
 
   @Test
