@@ -4,7 +4,7 @@ An independent tester (a model) found the first three, and another one the fourt
 
 | Symptom | Cause | Fix | Test in `CacheRepairTest` |
 |---|---|---|---|
-| `repair-discards-silent-replica`: one replica was cut off and another restarted. The spare replaced the first, and 500 of 500 entries were lost | A peer counted if it answered, also while empty | A majority must be complete in the polls, and again in calls just before the command. That is waived only if the lost replica has ended or is evicted | `silentReplicaIsKeptWhileARestartedPeerNeedsIt` |
+| `repair-discards-silent-replica`: one replica was cut off and another restarted. The spare replaced the first, and 500 of 500 entries were lost | A peer counted if it answered, also while empty | A majority must be complete in the polls, and again in calls just before the command. That is waived only if the lost replica is evicted, or is an initial node that has ended. For a replacement, its predecessor's registration can hide that it is only paused | `silentReplicaIsKeptWhileARestartedPeerNeedsIt` |
 | `spares-replace-each-other`: 94 replacements in 100 s | Any offer with an assumed ID started a replacement, with no condition | The coordinator logs the replacement first, and the spare learns its ID from that. A replaced spare gives up the ID | `replacedSpareBecomesASpareAgain` |
 | `eviction-marks-replacement`: after `evict --host` of the lost machine, a pause of 3 s replaced the spare | The host was resolved by the cluster file | It is resolved by the replica map | `evictionOfTheLostHostDoesNotMarkItsReplacement` |
 | `two-lost-replicas-block-spares`: a spare waited for a peer that was lost during its copy, and no second spare began | One repair at a time, without exception | A copy in a group with a lost replica delays no repair | `sparesReplaceTwoLostReplicasOfFive`, `secondSpareReplacesTheEvictedPeerForWhichTheFirstWaits` |

@@ -90,10 +90,7 @@ public final class CacheNode implements NodeService {
             .filter(peer -> !peer.equals(context.node()))
             .toList();
     ReplicaMemory memory =
-        new ReplicaMemory(
-            context.environment(),
-            MemoryLayout.create(maxBytes, Runtime.getRuntime().maxMemory(), getMaxDirectBytes()),
-            peers.size());
+        new ReplicaMemory(context.environment(), createLayout(config), peers.size());
     Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
         .register(context.meterRegistry());
     Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
@@ -156,6 +153,12 @@ public final class CacheNode implements NodeService {
     node.controlLoop.execute(node.successor::pollSuccessor);
     node.member.reportLatency(CacheMethods.RUN_BATCH);
     return node;
+  }
+
+  /** Throws if the options of {@code config} are invalid, or exceed this JVM's memory. */
+  static MemoryLayout createLayout(StoreConfig config) {
+    return MemoryLayout.create(
+        getMaxBytes(config.options()), Runtime.getRuntime().maxMemory(), getMaxDirectBytes());
   }
 
   /** Returns whether this replacement's fence has its address in the replica map. */

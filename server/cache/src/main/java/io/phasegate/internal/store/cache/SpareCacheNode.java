@@ -73,6 +73,8 @@ public final class SpareCacheNode implements NodeService {
     if (context.cluster().getStore(StoreKind.CACHE).nodes().contains(context.node())) {
       return CacheNode.start(context);
     }
+    // The coordinator gives a replica's place to a spare before that starts the replica.
+    CacheNode.createLayout(context.cluster().getStore(StoreKind.CACHE));
     SpareCacheNode spare = new SpareCacheNode(context);
     // The map may already name this address, so a client must retry.
     context
@@ -170,7 +172,13 @@ public final class SpareCacheNode implements NodeService {
     Runnable methodCleaner = context.handlers().createCheckpoint();
     MeterRegistry meters = context.meterRegistry();
     Set<Meter> earlierMeters = Set.copyOf(meters.getMeters());
-    replica = CacheNode.start(createReplicaContext(nodeId));
+    try {
+      replica = CacheNode.start(createReplicaContext(nodeId));
+    } catch (RuntimeException e) {
+      // Like a replica that cannot start, the process ends, so that the next spare replaces it.
+      context.termination().complete(PhasegateException.from(e));
+      return;
+    }
     List<Meter> addedMeters =
         meters.getMeters().stream().filter(meter -> !earlierMeters.contains(meter)).toList();
     registrationCleaner =

@@ -181,9 +181,11 @@ final class CacheRepair {
 
   /** A silent replica may have its memory, from which an incomplete peer has yet to copy. */
   private Optional<String> findLossRisk(ObservedNode replica, long completePeerCount) {
+    // A predecessor's registration also clears the mark of a paused replacement.
     boolean hasEnded =
         replica.isTerminated()
-            || (term.getReplacedMembers().findExcludedNodeIds().contains(replica.getId())
+            || (!getReplicaMap().containsReplacedAddresses(replica.getId())
+                && term.getReplacedMembers().findExcludedNodeIds().contains(replica.getId())
                 && !term.getState().getMembers().getPausedNodeIds().contains(replica.getId()));
     return hasEnded || isMajority(completePeerCount)
         ? Optional.empty()
