@@ -44,4 +44,3 @@ which 0.4.0 copies from the command and clears in a coordinator's recovery, exac
 
 - A process of 0.4.0 sends no lineage ID, nor does one whose latest generation came from a recovery of the coordinator alone. The JDBC wrapper's statements carry only the epoch. For these the coordinator's next heartbeat still finds the later epoch.
 - With copied directories, a shard that has no majority of copies is not restored. With a table and a queue, the others then wait for `finish-restore`.
-- A node that is replaced while it is downgraded to 0.4.0, in a cluster that 0.5.0 has restored, gets no identity, and must be emptied again after its upgrade.

@@ -56,7 +56,8 @@ class RestoreIdentityTest {
       cluster.waitUntilReady("table-3");
       RestoreFile file =
           new RestoreFile(new SystemDisk(), cluster.config.dataDirectory().resolve("table-3"));
-      TestCluster.waitUntil(() -> file.readIdentity().getState() == RestoreIdentity.State.CLOSED);
+      TestCluster.waitUntil(
+          () -> file.readIdentity().orElseThrow().getState() == RestoreIdentity.State.CLOSED);
       cluster.stopNodes();
       restoreNodes(cluster, "monday", "coordinator-1", "table-1", "table-2");
       ClusterNode.listNodes(cluster.config).forEach(node -> cluster.startNode(node.getId()));

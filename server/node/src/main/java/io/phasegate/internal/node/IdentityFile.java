@@ -13,7 +13,6 @@ import io.phasegate.internal.node.backup.RestoreFile;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.internal.store.replicated.StoredPlacement;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.RestoreIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -62,7 +61,7 @@ final class IdentityFile {
       // Release 0.1.0 created this directory at a node's first start.
       if (!disk.exists(directory.resolve("raft/transfers"))) {
         RestoreFile restoreFile = new RestoreFile(disk, directory);
-        if (restoreFile.readIdentity().getState() == RestoreIdentity.State.UNRESTORED) {
+        if (restoreFile.readIdentity().isEmpty()) {
           restoreFile.writeIdentity(RestoreIdentities.UNKNOWN);
         }
         writeContents(file, createContents(0));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +25,11 @@ import java.util.stream.Stream;
  */
 final class RestoreResolver implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** An identity stays unknown for as long as a rolling upgrade from release 0.4.0 takes. */
+  private static final Duration SLOW_POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private static final int MAX_FAST_POLL_COUNT = 150;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeContext context;
@@ -31,6 +37,11 @@ final class RestoreResolver implements AutoCloseable {
   private final Executor worker;
   private final Runnable resolutionListener;
   private final RestoreFile file;
+
+  /** The directory has data, but no identity. */
+  private final boolean isUnrecorded;
+
+  private final AtomicInteger pollCount = new AtomicInteger();
   private final ChannelPool channels;
   private volatile RestoreIdentity identity;
   private volatile String waitReason = "waiting for the restored coordinators";
@@ -46,7 +57,9 @@ final class RestoreResolver implements AutoCloseable {
     this.resolutionListener = resolutionListener;
     file = new RestoreFile(new SystemDisk(), context.getDataDirectory());
     channels = new ChannelPool(context.transport());
-    identity = file.readIdentity();
+    Optional<RestoreIdentity> stored = file.readIdentity();
+    isUnrecorded = stored.isEmpty();
+    identity = stored.orElse(RestoreIdentities.UNKNOWN);
     context
         .handlers()
         .register(
@@ -86,7 +99,10 @@ final class RestoreResolver implements AutoCloseable {
               if (error != null) {
                 waitReason = String.valueOf(PhasegateException.from(error).getMessage());
               }
-              context.environment().schedule(POLL_INTERVAL, this::resolveIdentity);
+              boolean isSlow = !isPending() && pollCount.incrementAndGet() > MAX_FAST_POLL_COUNT;
+              context
+                  .environment()
+                  .schedule(isSlow ? SLOW_POLL_INTERVAL : POLL_INTERVAL, this::resolveIdentity);
             });
   }
 
@@ -125,7 +141,7 @@ final class RestoreResolver implements AutoCloseable {
         .thenApply(
             stores ->
                 stores.areAllUnknown()
-                    ? Optional.of(RestoreIdentity.getDefaultInstance())
+                    ? Optional.of(RestoreFile.UNRESTORED)
                     : stores.findCommonIdentity());
   }
 
@@ -135,7 +151,9 @@ final class RestoreResolver implements AutoCloseable {
 
   private void adoptIdentity(RestoreIdentity resolved) {
     if (!closed) {
-      storeIdentity(resolved);
+      // Data from before an unfinished restore has missed it.
+      storeIdentity(
+          isUnrecorded && resolved.getState() == State.OPEN ? RestoreFile.UNRESTORED : resolved);
       channels.close();
       resolutionListener.run();
     }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 
 /**
@@ -31,8 +32,10 @@ import java.util.stream.Collectors;
  *
  * @param nodeCount the number of nodes that were asked
  * @param answers by node ID
+ * @param hasFormerRelease whether a node runs release 0.4.0, which cannot answer
  */
-public record RestoreSurvey(int nodeCount, Map<String, RestoreIdentity> answers) {
+public record RestoreSurvey(
+    int nodeCount, Map<String, RestoreIdentity> answers, boolean hasFormerRelease) {
   public static final RpcMethod<Empty, RestoreIdentity> GET_IDENTITY =
       new RpcMethod<>(
               231,
@@ -51,9 +54,10 @@ public record RestoreSurvey(int nodeCount, Map<String, RestoreIdentity> answers)
               .build(),
           /* confirmed= */ false);
 
-  /** Never fails. A node of release 0.4.0, which lacks the method, counts as unknown. */
+  /** Never fails. */
   public static CompletableFuture<RestoreSurvey> queryNodes(
       ChannelPool channels, List<NodeConfig> nodes, Duration timeout) {
+    Map<String, RestoreIdentity> answers = new ConcurrentSkipListMap<>();
     return Futures.collectResults(
             nodes.stream()
                 .map(
@@ -61,24 +65,14 @@ public record RestoreSurvey(int nodeCount, Map<String, RestoreIdentity> answers)
                         channels
                             .getChannel(node.address())
                             .call(GET_IDENTITY, Empty.getDefaultInstance(), timeout)
-                            .handle(
-                                (identity, error) ->
-                                    (error == null ? Optional.of(identity) : convertFailure(error))
-                                        .map(answer -> Map.entry(node.id(), answer))))
+                            .thenAccept(identity -> answers.put(node.id(), identity))
+                            .handle((unused, error) -> error != null && isMethodMissing(error)))
                 .toList())
-        .thenApply(
-            results -> {
-              Map<String, RestoreIdentity> answers = new TreeMap<>();
-              results.stream()
-                  .flatMap(Optional::stream)
-                  .forEach(answer -> answers.put(answer.getKey(), answer.getValue()));
-              return new RestoreSurvey(nodes.size(), answers);
-            });
+        .thenApply(results -> new RestoreSurvey(nodes.size(), answers, results.contains(true)));
   }
 
-  private static Optional<RestoreIdentity> convertFailure(Throwable error) {
-    return Optional.of(RestoreIdentities.UNKNOWN)
-        .filter(unused -> PhasegateException.from(error).getCode() == ErrorCode.INVALID_ARGUMENT);
+  private static boolean isMethodMissing(Throwable error) {
+    return PhasegateException.from(error).getCode() == ErrorCode.INVALID_ARGUMENT;
   }
 
   /**
@@ -116,15 +110,19 @@ public record RestoreSurvey(int nodeCount, Map<String, RestoreIdentity> answers)
     return answers.size() > nodeCount / 2;
   }
 
+  /** A node of the former release may have an identity, from before its downgrade. */
   public boolean areAllUnknown() {
-    return answers.values().stream().allMatch(answer -> answer.getState() == State.UNKNOWN);
+    return !hasFormerRelease
+        && (nodeCount == 0 || !answers.isEmpty())
+        && answers.values().stream().allMatch(answer -> answer.getState() == State.UNKNOWN);
   }
 
   /** Returns this survey with a further node. */
   public RestoreSurvey addAnswer(String nodeId, RestoreIdentity identity) {
     Map<String, RestoreIdentity> extended = new TreeMap<>(answers);
     extended.put(nodeId, identity);
-    return new RestoreSurvey(nodeCount + extended.size() - answers.size(), extended);
+    return new RestoreSurvey(
+        nodeCount + extended.size() - answers.size(), extended, hasFormerRelease);
   }
 
   /** Names the data of each node and the next action, if any two nodes refuse each other. */

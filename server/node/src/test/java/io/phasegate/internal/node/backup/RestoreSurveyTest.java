@@ -4,13 +4,16 @@ import static io.phasegate.internal.config.RestoreIdentities.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.internal.config.RestoreIdentities;
+import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.protocol.RestoreIdentity;
 import io.phasegate.protocol.RestoreIdentity.State;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RestoreSurveyTest {
   private static final RestoreIdentity UNRESTORED = RestoreIdentity.getDefaultInstance();
@@ -60,6 +63,29 @@ class RestoreSurveyTest {
     assertThat(createSurvey(UNRESTORED, EARLIER_RESTORE).findCommonIdentity()).isEmpty();
   }
 
+  @Test
+  void silentNodesAndThoseOfFormerReleaseMayHaveAnIdentity() {
+    assertThat(createSurvey(UNKNOWN).areAllUnknown()).isTrue();
+    assertThat(createSurvey().areAllUnknown()).isFalse();
+    assertThat(
+            new RestoreSurvey(3, Map.of("coordinator-1", UNKNOWN), /* hasFormerRelease= */ true)
+                .areAllUnknown())
+        .isFalse();
+  }
+
+  @Test
+  void directoryOnWhichFormerReleaseHasRunHasNoIdentity(@TempDir Path directory) {
+    RestoreFile file = new RestoreFile(new SystemDisk(), directory);
+    assertThat(file.readIdentity()).isEmpty();
+    file.writeIdentity(FIRST);
+    assertThat(file.readIdentity()).contains(FIRST);
+
+    file.disk().createDirectories(directory.resolve("raft/transfers"));
+    assertThat(file.readIdentity()).isEmpty();
+    file.writeIdentity(RestoreFile.UNRESTORED);
+    assertThat(file.readIdentity()).contains(RestoreFile.UNRESTORED);
+  }
+
   /** The first answer is that of the resolving coordinator. */
   private static Optional<RestoreIdentity> resolveCoordinator(RestoreIdentity... answers) {
     return createSurvey(answers).resolvePending(answers[0], /* isCoordinator= */ true);
@@ -70,7 +96,7 @@ class RestoreSurveyTest {
     for (RestoreIdentity identity : identities) {
       answers.put("coordinator-" + answers.size(), identity);
     }
-    return new RestoreSurvey(/* nodeCount= */ 3, answers);
+    return new RestoreSurvey(/* nodeCount= */ 3, answers, /* hasFormerRelease= */ false);
   }
 
   private static RestoreIdentity createIdentity(State state, Long... tokens) {
