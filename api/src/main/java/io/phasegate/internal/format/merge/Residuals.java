@@ -15,6 +15,7 @@ import io.phasegate.protocol.Residual;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -150,10 +151,36 @@ public final class Residuals {
   public void recordWrittenDefaults(
       Conversion down, Object sourceValue, Object targetValue, @Nullable ResidualData previous)
       throws IOException {
+    recordWrittenDefaults(down, sourceValue, targetValue, previous, /* carried= */ null);
+  }
+
+  /**
+   * The same, for a write that states only some fields of the source version.
+   *
+   * @param carried if not null, {@code previous} applies only to its fields, and the application
+   *     has written all others
+   */
+  public void recordWrittenDefaults(
+      Conversion down,
+      Object sourceValue,
+      Object targetValue,
+      @Nullable ResidualData previous,
+      @Nullable ResidualData carried)
+      throws IOException {
+    Set<List<String>> carriedPaths = new HashSet<>();
+    if (carried != null) {
+      carried.getFieldsList().forEach(field -> carriedPaths.add(field.getPathList()));
+    }
     int version = down.source().number();
     ResidualData data = parseData(findResidual(version));
     List<WrittenDefault> defaults =
-        WrittenDefaults.listDefaults(down, sourceValue, targetValue, data, previous);
+        WrittenDefaults.listDefaults(
+            down,
+            sourceValue,
+            targetValue,
+            data,
+            previous,
+            path -> carried == null || FieldPaths.isCovered(path, carriedPaths));
     if (defaults.isEmpty()) {
       return;
     }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +38,15 @@ public final class WrittenDefaults {
    *
    * @param previous for an update, the residual of the record that it has read. A default of that
    *     record is still derived. Null for a write that states every field.
+   * @param isCarriedOver selects the paths to which {@code previous} applies
    */
   static List<WrittenDefault> listDefaults(
       Conversion down,
       Object value,
       Object payload,
       ResidualData residual,
-      @Nullable ResidualData previous) {
+      @Nullable ResidualData previous,
+      Predicate<List<String>> isCarriedOver) {
     if (!hasDefaults(down)) {
       return List.of();
     }
@@ -70,6 +73,7 @@ public final class WrittenDefaults {
               .filter(
                   path ->
                       previous == null
+                          || !isCarriedOver.test(path)
                           || (earlierPaths.contains(path) && !lostPaths.contains(path))
                           || earlierHashes.contains(hashPath(down.samples(), root, path)))
               .map(path -> hashPath(down.samples(), root, path))
