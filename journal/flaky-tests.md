@@ -101,3 +101,9 @@ Beside a loop of `CLIENT KILL`, `attachReplica` failed in 30 of 200 calls before
 | `chained-changes` | It expects exactly 999 conversions, so one lost batch response fails it | Counting a batch with an unknown outcome would ease it. A check of the stored count of old reviews would be as strict, and needs a new scenario action |
 | `membership-churn` | The switch waits for a gap between old builds, which has a random tail: 25 s of 180 s in one run | A bound on the joins changes the workload whose race it tests |
 | Each scenario with a fault | The checker allows 2 s for recovery, which a long pause of the machine can exceed | It is the checker's limit for P8 |
+
+## `CacheSequencedMergeTest` relied on a race at the start
+
+Two of its tests failed once the coordinator's registration took one more dispatch. They need a range, which a refused set opens only if another build wrote last.
+In the passing runs, the newer build's first set had been delayed by 10 ms, and so came last by accident. The first guess, random dispatch delays, was wrong: 200 overlaps opened no range with any of four seeds.
+Both tests now begin with a set of the newer build, as the third did. Their assertions are unchanged.

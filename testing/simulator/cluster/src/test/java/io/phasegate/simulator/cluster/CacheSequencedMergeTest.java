@@ -12,7 +12,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** An older build's set follows a newer build's, which is announced and not yet stored. */
+/**
+ * An older build's set follows a newer build's, which is announced and not yet stored. A refused
+ * set opens the range only if another build wrote last, so each test begins with the newer build's
+ * set.
+ */
 class CacheSequencedMergeTest extends AccountFixture {
   record OldPrice(long netDollars, long taxDollars) {}
 
@@ -92,6 +96,7 @@ class CacheSequencedMergeTest extends AccountFixture {
                     new SecondCart(
                         cart.owner(),
                         cart.lines().stream().map(line -> new OldLine(line.sku())).toList())));
+    setEntry(thirdCache, new Cart("al", List.of()));
     List<Kind> kinds = recordCommandKinds(/* shard= */ 0);
 
     for (int round = 0; round < 20; round++) {
@@ -118,6 +123,7 @@ class CacheSequencedMergeTest extends AccountFixture {
                 JsonCodec.of(ExtendedAccount.class),
                 old -> new ExtendedAccount(old.balance(), old.fax(), ""),
                 account -> new AccountV1(account.balance(), account.fax())));
+    setEntry(newCache, new ExtendedAccount(1, "", "first"));
     for (int round = 0; round < 5; round++) {
       overlapSets(newCache, new ExtendedAccount(1, "", "first"), oldCache, new AccountV1(2, ""));
     }
