@@ -13,4 +13,4 @@ which is a miss. A `SqlCache` loader is the same case: the library sees neither 
 | The build's name, or a checksum of its classes | An entry holds two IDs, so three services would replace each other's entries forever, and each release would start with an empty cache |
 | Deriving a sample of the hits again | The other hits stay wrong until a difference is found |
 
-**Test.** `CacheBindingTest.missesEntryThatAnEarlierDeriveFunctionComputed` is expected to fail.
+**Test.** `CacheBindingTest.missesEntryOfEarlierDeriveFunction` is expected to fail.

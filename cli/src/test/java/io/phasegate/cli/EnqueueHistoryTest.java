@@ -78,7 +78,13 @@ class EnqueueHistoryTest {
             sharesDatabase
                 ? null
                 : PostgresServer.start(directory, ProcessBuilder::start, List.of());
-        PostgresCluster cluster = new PostgresCluster(directory, ownServer);
+        PostgresCluster cluster =
+            new PostgresCluster(
+                directory,
+                ownServer,
+                /* coordinatorCount= */ 1,
+                PostgresCluster.formatCacheSettings(),
+                /* acceptsDataLoss= */ false);
         HikariDataSource pool = new HikariDataSource()) {
       PostgresServer queueServer = ownServer == null ? cluster.server : ownServer;
       cluster.executeSql(

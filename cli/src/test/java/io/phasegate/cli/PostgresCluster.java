@@ -39,11 +39,7 @@ final class PostgresCluster implements AutoCloseable {
 
   PostgresCluster(Path directory, @Nullable PostgresServer queueServer, int coordinatorCount)
       throws IOException, InterruptedException {
-    this(
-        directory,
-        queueServer,
-        coordinatorCount,
-        "{replicas: 1, nodes: %s}".formatted(TestCluster.formatNodes("cache", 1)));
+    this(directory, queueServer, coordinatorCount, formatCacheSettings());
   }
 
   PostgresCluster(
@@ -52,6 +48,17 @@ final class PostgresCluster implements AutoCloseable {
       int coordinatorCount,
       String cacheSettings)
       throws IOException, InterruptedException {
+    this(directory, queueServer, coordinatorCount, cacheSettings, /* acceptsDataLoss= */ true);
+  }
+
+  /** With {@code acceptsDataLoss}, a restored or promoted database needs no operator. */
+  PostgresCluster(
+      Path directory,
+      @Nullable PostgresServer queueServer,
+      int coordinatorCount,
+      String cacheSettings,
+      boolean acceptsDataLoss)
+      throws IOException, InterruptedException {
     ServerAssumptions.assumeServersInstalled();
     this.directory = directory;
     server = PostgresServer.start(directory, ProcessBuilder::start, List.of("search_path=public"));
@@ -59,17 +66,22 @@ final class PostgresCluster implements AutoCloseable {
         """
         coordinator: {nodes: %1$s}
         cache: %2$s
-        table: {type: postgres, options: {url: '%3$s', acceptDataLoss: true}}
-        queue: {type: postgres, options: {url: '%4$s', acceptDataLoss: true}}
+        table: {type: postgres, options: {url: '%3$s', acceptDataLoss: %5$s}}
+        queue: {type: postgres, options: {url: '%4$s', acceptDataLoss: %5$s}}
         """
             .formatted(
                 TestCluster.formatNodes("coordinator", coordinatorCount),
                 cacheSettings,
                 server.getUri(),
-                Objects.requireNonNullElse(queueServer, server).getUri());
+                Objects.requireNonNullElse(queueServer, server).getUri(),
+                acceptsDataLoss);
     nodes =
         new TestCluster(Files.writeString(directory.resolve("cluster.yaml"), settings))
             .startAllNodes();
+  }
+
+  static String formatCacheSettings() throws IOException {
+    return "{replicas: 1, nodes: %s}".formatted(TestCluster.formatNodes("cache", 1));
   }
 
   /** Runs baseline and enforce for a format whose table has its name and the key column id. */

@@ -54,7 +54,8 @@ class SqlFaultTest {
                 directory,
                 /* queueServer= */ null,
                 /* coordinatorCount= */ 1,
-                "{nodes: %s}".formatted(TestCluster.formatNodes("cache", 3)));
+                "{nodes: %s}".formatted(TestCluster.formatNodes("cache", 3)),
+                /* acceptsDataLoss= */ false);
         HikariDataSource pool = new HikariDataSource()) {
       cluster.executeSql(
           """

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** A primary of its own for each test, its standbys, and the coordinator's stores. */
 abstract class FailoverFixture extends TableFixture {
   private final List<AutoCloseable> resources = new ArrayList<>();
-  private final boolean acceptsDataLoss;
+  boolean acceptsDataLoss;
   PostgresServer primary;
 
   FailoverFixture(boolean acceptsDataLoss) {

@@ -68,6 +68,17 @@ class FailoverTest extends FailoverFixture {
   @Test
   void distrustsLeaseForStandbyWithClearedConninfo() throws Exception {
     PostgresServer standby = addResource(primary.startStandby(directory, List.of()));
+    // A setting of the command line would outlast the RESET.
+    queryServer(
+        standby,
+        "ALTER SYSTEM SET "
+            + formatStandbySetting(primary, "direct").replaceFirst("=", "='")
+            + "'");
+    queryServer(standby, "SELECT pg_reload_conf()");
+    TestDatabase.waitUntil(
+        () ->
+            queryServer(primary, "SELECT application_name FROM pg_stat_replication")
+                .equals(List.of("direct")));
     pollUntilStandbyIsRecorded(openCoordinator(primary), standby);
     queryServer(standby, "ALTER SYSTEM RESET primary_conninfo");
     queryServer(standby, "SELECT pg_reload_conf()");
@@ -105,6 +116,7 @@ class FailoverTest extends FailoverFixture {
 
   @Test
   void leavesReachablePrimaryWhoseSynchronousStandbyWasPromoted() throws Exception {
+    acceptsDataLoss = false;
     PostgresServer standby = startStandby(primary, "direct");
     FencedStore coordinator = openCoordinator(primary, standby);
     changeSetting("synchronous_standby_names", "direct");

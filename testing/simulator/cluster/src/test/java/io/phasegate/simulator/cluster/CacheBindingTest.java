@@ -57,7 +57,26 @@ class CacheBindingTest extends AccountFixture {
       value = "the ID of a derived entry does not cover its function",
       withExceptions = AssertionError.class)
   void missesEntryOfEarlierDeriveFunction() {
+    ReadThroughCache<AccountV1> corrected =
+        correctDeriveFunction(startCachingApplication("first", OLD_BUILD));
+
+    assertThat(simulation.awaitResult(corrected.getAsync("key")).getOrThrow())
+        .contains(new AccountV1(200, ""));
+  }
+
+  @Test
+  void usesCorrectedDeriveFunctionOnceTheRowChanges() {
     Application<AccountV1> first = startCachingApplication("first", OLD_BUILD);
+    ReadThroughCache<AccountV1> corrected = correctDeriveFunction(first);
+
+    first.put("key", ROW).getOrThrow();
+
+    assertThat(simulation.awaitResult(corrected.getAsync("key")).getOrThrow())
+        .contains(new AccountV1(200, ""));
+  }
+
+  /** Lets {@code first} derive an entry, and returns the cache of a build that derives another. */
+  private ReadThroughCache<AccountV1> correctDeriveFunction(Application<AccountV1> first) {
     first.put("key", ROW).getOrThrow();
     simulation.awaitResult(
         first
@@ -65,13 +84,9 @@ class CacheBindingTest extends AccountFixture {
             .getReadThroughCache(OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(100, ""))
             .getAsync("key"));
     simulation.runFor(Duration.ofSeconds(1));
-    ReadThroughCache<AccountV1> corrected =
-        startCachingApplication("hotfix", OLD_BUILD)
-            .client
-            .getReadThroughCache(OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(200, ""));
-
-    assertThat(simulation.awaitResult(corrected.getAsync("key")).getOrThrow())
-        .contains(new AccountV1(200, ""));
+    return startCachingApplication("hotfix", OLD_BUILD)
+        .client
+        .getReadThroughCache(OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(200, ""));
   }
 
   @Test
