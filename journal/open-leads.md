@@ -95,15 +95,15 @@ These passed, once or twice each on two busy cores:
 Not run: the built-in cache's retry beyond a tombstone's expiry (the call ended as unknown after 23 s), the installation token with a deposed leader or with Redis primaries,
 and backups during a format change, with faults, or of more than 200 kB.
 
-## A flood of large reads exhausts a table node's heap
+## From the testers of 0.5.0's first fixes
 
-One session starts 3,000 reads of a 500 kB row on three nodes with 512 MiB each, on 8 cores. This is a regression, and its cause was not traced.
+All by reading, unless stated.
 
-| Build | Runs with a crashed node |
-|---|---|
-| bd97487d | 0 of 5 |
-| 86b2593d, on a saturated machine | 2 of 3 |
-| 1bc84954, saturated; idle | 2 of 4; 2 of 3 |
-| The same without `SurvivorRatio`; also without the fixed young generation | 3 of 5; 3 of 4 |
-
-The first guesses, the machine's load and those two JVM options, were wrong. The next suspect is the admission of reads by the size of their requests, which a tester noted above.
+- A former cache node that registers again can clear its successor's paused mark (`MemberRegistry.markNodeKnown`). The repair guards against that, but a contract would take the successor for evicted.
+- `RestoreResolver` takes stores that do not answer in 2 s for empty ones, so empty coordinators of a restored cluster can store no identity, and are then refused.
+- `is_invalidated` has none of the checks of `wait_for_invalidation`, so it may answer true on a lagging standby.
+- A merge function is no part of a converter's identity.
+- `StoredResiduals.removeFields` leaves the enum and flag checksums of a purged field.
+- A fence whose DDL waits for a lock delays a Redis vacancy.
+- Seen once: a backup to a disk that fills exits with 1, not 5. After a restore from before a contract, `status` shows `STABLE` while rows are unreadable. `enforce` accepts a SQL table with a forced policy.
+- CI has PostgreSQL 15, so it skips the SQL/JSON forms of `ReferenceDatabaseTest`. 30 of that test's earlier forms are now refused.

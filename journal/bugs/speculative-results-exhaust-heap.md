@@ -14,3 +14,16 @@
 - **Cost.** Two atomic operations for each `get`. In a flood, a row is read twice.
 - **Tests.** `ReplicationTest.holdsOnlyEightMebibytesOfSpeculativeResultsAndRepeatsTheOtherReads`, `AdmissionControlTest`, `NettyTransportTest.refusesRequestBeforeItsBodyArrivesAndReleasesThoseOfClosedConnections`, `FrameWriterTest.idleConnectionIsOverloadedOnlyAtTwiceTheLimit`.
 - **Not fixed.** A client with 4 GiB exited once with 1,920 cache reads of 1 MB in flight; it receives each value from three replicas, and counts calls, not bytes. One service's large reads still delay the others' calls.
+
+## Before it was traced
+
+One session starts 3,000 reads of a 500 kB row on three nodes with 512 MiB each, on 8 cores. This is a regression, and its cause was not traced.
+
+| Build | Runs with a crashed node |
+|---|---|
+| bd97487d | 0 of 5 |
+| 86b2593d, on a saturated machine | 2 of 3 |
+| 1bc84954, saturated; idle | 2 of 4; 2 of 3 |
+| The same without `SurvivorRatio`; also without the fixed young generation | 3 of 5; 3 of 4 |
+
+The first guesses, the machine's load and those two JVM options, were wrong. The next suspect is the admission of reads by the size of their requests, which a tester noted above.

@@ -30,10 +30,7 @@ public enum ClusterVersion {
   CONVERTER_EVIDENCE(3),
 
   /** A Spring cache's keys have the simple name of a record or an enum, without its package. */
-  SIMPLE_KEY_TYPES(3),
-
-  /** A backup and each recovery have an identity, which nodes, stores and clients compare. */
-  RECOVERY_IDENTITY(3);
+  SIMPLE_KEY_TYPES(3);
 
   private final int number;
 
