@@ -6,12 +6,11 @@ A lead from a review of 0.4.0 by a model, reproduced by `StarterTest.evictsEntry
 
 **Cause.** The entry's key had `Class.getName`.
 
-**Fix.** From cluster version 3, it has the simple name. Two classes of one simple name in one cache are refused. Each `put` and eviction also deletes the key of the other cluster version, because processes adopt it at different times.
-The fix cannot hold earlier, while 0.4.0 reads and evicts only the long key.
+**Failed attempt.** From cluster version 3, a key had the simple name, and a process refused a second class of that name. An independent tester (a model) showed that another process, which saw
+`Seller.Id` first, read the entry of `Buyer.Id`. That wrong answer needs no change of code, and is worse than the bug, so the attempt is undone.
 
-**Rejected.** A key of only the components would also survive a rename, but `Email("a")` and `Username("a")` would then share an entry, which is a wrong answer in a program that works today.
-A process cannot tell a renamed class from such a second one, so a rename stays open (`evictsEntryAfterClassOfKeyWasRenamed`). Reading the long key after a miss would bring back an entry that a moved class cannot evict.
+**Rejected.** A key of only the components has the same fault: `Email("a")` and `Username("a")` would share an entry.
 
-**Cost.** One more delete for each `put` and eviction of such a key. Those entries miss once after the finalization.
+**Left to try.** Keep the short key, store the full class name with the entry, and miss on another. An eviction then removes both classes' entry, which is safe. It needs a place for that name beside the value.
 
-**Tests.** That one, and `keepsKeyOfPreviousReleaseUntilFinalization`.
+**Open.** `StarterTest.evictsEntryAfterClassOfKeyHasMoved` is expected to fail. `keyClassesOfOneSimpleNameShareNoEntry` guards against the attempt.

@@ -54,8 +54,7 @@ final class CacheConfiguration {
               Format<?> format = declarations.getFormat(cache.format());
               caches.add(
                   cache.table() == null
-                      ? new EntryCache<>(
-                          name, session.getCache(format), cache.ttl(), session::getState)
+                      ? new EntryCache<>(name, session.getCache(format), cache.ttl())
                       : new RowCache<>(
                           name,
                           session.getSqlCache(

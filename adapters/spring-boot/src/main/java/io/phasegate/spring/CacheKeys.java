@@ -7,7 +7,6 @@ import java.time.temporal.Temporal;
 import java.time.temporal.TemporalAmount;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,14 +26,12 @@ final class CacheKeys {
   /**
    * Returns a text that differs for different keys, and is the same in every process. {@code
    * toString} guarantees neither: {@code SimpleKey} joins its parameters without quotes.
-   *
-   * @param formatType returns the name of a record or an enum
    */
-  static String formatComposite(@Nullable Object key, Function<Class<?>, String> formatType) {
+  static String formatComposite(@Nullable Object key) {
     if (key == null) {
       return "null";
     } else if (key instanceof Enum<?> constant) {
-      return formatType.apply(constant.getDeclaringClass()) + "." + constant.name();
+      return constant.getDeclaringClass().getName() + "." + constant.name();
     } else if (isPlain(key)
         || key instanceof Boolean
         || key instanceof Character
@@ -45,30 +42,26 @@ final class CacheKeys {
       return key.getClass().getSimpleName() + ":" + key.toString().length() + ":" + key;
     } else if (key instanceof SimpleKey) {
       return "Parameters:"
-          + formatComposite(new DirectFieldAccessor(key).getPropertyValue("params"), formatType);
+          + formatComposite(new DirectFieldAccessor(key).getPropertyValue("params"));
     } else if (key instanceof List<?> elements) {
-      return formatElements(elements.stream(), formatType);
+      return formatElements(elements.stream());
     } else if (key.getClass().isArray()) {
       return "Array"
           + formatElements(
-              IntStream.range(0, Array.getLength(key)).mapToObj(index -> Array.get(key, index)),
-              formatType);
+              IntStream.range(0, Array.getLength(key)).mapToObj(index -> Array.get(key, index)));
     } else if (key instanceof Record) {
       DirectFieldAccessor fields = new DirectFieldAccessor(key);
-      return formatType.apply(key.getClass())
+      return key.getClass().getName()
           + formatElements(
               Stream.of(key.getClass().getRecordComponents())
-                  .map(component -> fields.getPropertyValue(component.getName())),
-              formatType);
+                  .map(component -> fields.getPropertyValue(component.getName())));
     }
     throw new IllegalArgumentException(
         "a cache key has type=%s; expected a string, number, boolean, UUID, enum or java.time value, or a list, array or record of those"
             .formatted(key.getClass().getName()));
   }
 
-  private static String formatElements(Stream<?> elements, Function<Class<?>, String> formatType) {
-    return elements
-        .map(element -> formatComposite(element, formatType))
-        .collect(Collectors.joining(",", "[", "]"));
+  private static String formatElements(Stream<?> elements) {
+    return elements.map(CacheKeys::formatComposite).collect(Collectors.joining(",", "[", "]"));
   }
 }

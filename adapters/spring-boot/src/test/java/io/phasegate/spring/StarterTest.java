@@ -824,62 +824,32 @@ class StarterTest {
 
   static class SecondBuild {
     record Key(long id, DayOfWeek day) {}
-
-    record RenamedKey(long id, DayOfWeek day) {}
   }
 
-  /** Returns the cache as a process in {@code clusterVersion} has it. */
-  private static Cache createEntryCache(int clusterVersion) {
+  private static Cache createEntryCache() {
     return new EntryCache<>(
-        "keys",
-        context.getBean(Phasegate.class).getCache(Application.TITLE),
-        null,
-        () -> FleetState.newBuilder().setClusterVersion(clusterVersion).build());
+        "keys", context.getBean(Phasegate.class).getCache(Application.TITLE), null);
   }
 
   @Test
-  void evictsEntryAfterClassOfKeyHasMoved() {
-    Cache first = createEntryCache(3);
-    first.put(new FirstBuild.Key(1, DayOfWeek.MONDAY), new Title("old"));
+  void keyClassesOfOneSimpleNameShareNoEntry() {
+    createEntryCache().put(new FirstBuild.Key(1, DayOfWeek.MONDAY), new Title("first"));
 
-    createEntryCache(3).evict(new SecondBuild.Key(1, DayOfWeek.MONDAY));
-
-    assertThat(first.get(new FirstBuild.Key(1, DayOfWeek.MONDAY))).isNull();
-    assertThatThrownBy(() -> first.get(new SecondBuild.Key(1, DayOfWeek.MONDAY)))
-        .hasMessageContaining("would share their entries");
+    assertThat(createEntryCache().get(new SecondBuild.Key(1, DayOfWeek.MONDAY))).isNull();
+    assertThat(createEntryCache().get(new FirstBuild.Key(1, DayOfWeek.MONDAY))).isNotNull();
   }
 
   @Test
   @ExpectedToFail(
-      value = "a renamed class cannot be told from another one with the same components",
+      value = "a moved class cannot be told from another one with the same components",
       withExceptions = AssertionError.class)
-  void evictsEntryAfterClassOfKeyWasRenamed() {
-    Cache first = createEntryCache(3);
+  void evictsEntryAfterClassOfKeyHasMoved() {
+    Cache first = createEntryCache();
     first.put(new FirstBuild.Key(2, DayOfWeek.MONDAY), new Title("old"));
 
-    createEntryCache(3).evict(new SecondBuild.RenamedKey(2, DayOfWeek.MONDAY));
+    createEntryCache().evict(new SecondBuild.Key(2, DayOfWeek.MONDAY));
 
     assertThat(first.get(new FirstBuild.Key(2, DayOfWeek.MONDAY))).isNull();
-  }
-
-  @Test
-  void keepsKeyOfPreviousReleaseUntilFinalization() {
-    Cache unfinalized = createEntryCache(2);
-    Cache finalized = createEntryCache(3);
-    unfinalized.put(DayOfWeek.FRIDAY, new Title("old"));
-    assertThat(
-            context
-                .getBean(Phasegate.class)
-                .getCache(Application.TITLE)
-                .get("keys#java.time.DayOfWeek.FRIDAY")
-                .getOrThrow())
-        .contains(new Title("old"));
-
-    finalized.put(DayOfWeek.FRIDAY, new Title("new"));
-    assertThat(unfinalized.get(DayOfWeek.FRIDAY)).isNull();
-
-    unfinalized.evict(DayOfWeek.FRIDAY);
-    assertThat(finalized.get(DayOfWeek.FRIDAY)).isNull();
   }
 
   @ParameterizedTest

@@ -27,10 +27,7 @@ public enum ClusterVersion {
   POSTGRES_STANDBY_WAITS(3),
 
   /** Converters are also compared on round trips, and a seal names its builds if no sample can. */
-  CONVERTER_EVIDENCE(3),
-
-  /** A Spring cache's keys have the simple name of a record or an enum, without its package. */
-  SIMPLE_KEY_TYPES(3);
+  CONVERTER_EVIDENCE(3);
 
   private final int number;
 
