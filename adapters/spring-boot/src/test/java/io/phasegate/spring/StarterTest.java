@@ -25,7 +25,6 @@ import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.node.ClusterInitializer;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.internal.node.Node;
-import io.phasegate.protocol.FleetState;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
 import jakarta.persistence.ElementCollection;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import java.sql.Date;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -16,6 +18,7 @@ import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A write fails if its JSON would round or move a time. */
 class WrittenTimeTest {
   record Bid(Timestamp placedAt) {}
+
+  record Delivery(Date day) {}
 
   record Auction(Map<String, List<Bid>> bids) {}
 
@@ -68,6 +73,24 @@ class WrittenTimeTest {
 
     assertThat(MEETINGS.decode(MEETINGS.encode(meeting, States.ONLY_V1, null)).end().toInstant())
         .isEqualTo(INSTANT);
+  }
+
+  @Test
+  @SuppressWarnings("JavaUtilDate")
+  void acceptsSqlDateWhoseTextKeepsItsDay() {
+    TimeZone defaultZone = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+    try {
+      ObjectMapper mapper =
+          new ObjectMapper().disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
+      Format<Delivery> format = Format.define("delivery", 1, JsonCodec.of(Delivery.class, mapper));
+      Delivery delivery = new Delivery(Date.valueOf("2027-01-10"));
+
+      assertThat(format.decode(format.encode(delivery, States.ONLY_V1, null)).day().toLocalDate())
+          .hasToString("2027-01-10");
+    } finally {
+      TimeZone.setDefault(defaultZone);
+    }
   }
 
   private static Auction createAuction(Instant placedAt) {

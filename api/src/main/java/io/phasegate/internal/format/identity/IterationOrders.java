@@ -1,5 +1,6 @@
 package io.phasegate.internal.format.identity;
 
+import com.google.protobuf.Message;
 import io.phasegate.internal.format.shape.CollectionShape;
 import io.phasegate.internal.format.shape.Shape;
 import io.phasegate.internal.format.shape.StructShape;
@@ -22,10 +23,19 @@ import org.jspecify.annotations.Nullable;
 final class IterationOrders {
   private final Set<Object> visitedValues = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private IterationOrders() {}
+  private final boolean trustsContainers;
+
+  private IterationOrders(boolean trustsContainers) {
+    this.trustsContainers = trustsContainers;
+  }
 
   static boolean hasUnstableOrder(Shape shape, Object value) {
-    return new IterationOrders().findUnstableOrder(shape, value);
+    return new IterationOrders(/* trustsContainers= */ true).findUnstableOrder(shape, value);
+  }
+
+  /** A converter can have filled even an ordered container from an unstable one. */
+  static boolean hasSetOrMapWithSeveralElements(Shape shape, @Nullable Object value) {
+    return new IterationOrders(/* trustsContainers= */ false).findUnstableOrder(shape, value);
   }
 
   private boolean findUnstableOrder(Shape shape, @Nullable Object value) {
@@ -45,14 +55,22 @@ final class IterationOrders {
               .anyMatch(child -> findUnstableOrder(collection.element(), child));
     }
     Collection<?> elements = CollectionShape.ListShape.getElements(value);
-    return (value instanceof Set && isUnstable(value, elements))
+    return ((value instanceof Set || isProtobufMap(elements)) && isUnstable(value, elements))
         || elements.stream().anyMatch(child -> findUnstableOrder(collection.element(), child));
   }
 
+  private static boolean isProtobufMap(Collection<?> elements) {
+    return !elements.isEmpty()
+        && elements.iterator().next() instanceof Message entry
+        && entry.getDescriptorForType().getOptions().getMapEntry();
+  }
+
   /** Only the hash codes of the JDK's value types are known not to depend on an identity. */
-  private static boolean isUnstable(Object container, Collection<?> keys) {
-    if (keys.size() < 2
-        || container instanceof LinkedHashSet
+  private boolean isUnstable(Object container, Collection<?> keys) {
+    if (keys.size() < 2 || !trustsContainers) {
+      return keys.size() >= 2;
+    }
+    if (container instanceof LinkedHashSet
         || container instanceof LinkedHashMap
         || container instanceof SortedSet
         || container instanceof SortedMap

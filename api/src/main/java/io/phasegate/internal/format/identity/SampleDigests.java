@@ -72,13 +72,13 @@ final class SampleDigests {
     Object sample = convertToSource(original);
     Object result = convertSample(limitedForward, sample);
     if (hasUnstableOrder(generated, original)) {
-      Object singleton = convertToSource(SampleGenerator.generateSample(generated, index, 1));
-      singletonDigests[index] = computeDigest(target, convertSample(limitedForward, singleton));
+      singletonDigests[index] = computeDigest(target, convertSingleton(index));
     } else {
       resultDigests[index] = computeDigest(target, result);
       // The order of a set or map in the result can differ between processes.
-      if (!hasUnstableOrder(target, result)) {
-        roundTripDigests[index] = computeDigest(source, convertSample(limitedBackward, result));
+      Object ordered = hasSetOrMap(result) ? convertSingleton(index) : result;
+      if (!hasSetOrMap(ordered)) {
+        roundTripDigests[index] = computeDigest(source, convertSample(limitedBackward, ordered));
       }
     }
     if (firstSampleCheck == null && sample != null && result != null) {
@@ -86,6 +86,15 @@ final class SampleDigests {
       firstSampleCheck = () -> forward.checkUnchangedResult(sample, fieldDigests);
       forward.addReference(sample);
     }
+  }
+
+  private @Nullable Object convertSingleton(int index) {
+    return convertSample(
+        limitedForward, convertToSource(SampleGenerator.generateSample(generated, index, 1)));
+  }
+
+  private boolean hasSetOrMap(@Nullable Object result) {
+    return IterationOrders.hasSetOrMapWithSeveralElements(target.shape(), result);
   }
 
   private @Nullable Object convertToSource(@Nullable Object value) {

@@ -92,6 +92,8 @@ public final class WrittenTimes {
   private static @Nullable Object normalizeTime(@Nullable Object value) {
     if (value instanceof Timestamp timestamp) {
       return timestamp.toInstant();
+    } else if (value instanceof java.sql.Date date) {
+      return date.toLocalDate();
     } else if (value instanceof Date date) {
       return Instant.ofEpochMilli(date.getTime());
     } else if (value instanceof Calendar calendar) {

@@ -25,12 +25,14 @@ import io.phasegate.protocol.GetRowResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Reads an entry from a majority of its replicas, and fills it from the table after a miss. */
 public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
@@ -46,6 +48,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   private final HitDecoder<T> decoder;
   private final ReadEncoder readEncoder;
   private final JoinedTransactions transactions;
+  private final AtomicBoolean hasReportedEncodingFailure = new AtomicBoolean();
 
   /** The hashes of keys that recently had no row. No fill would end a wait for them. */
   private final AtomicIntegerArray absentRowHashes = new AtomicIntegerArray(ABSENT_ROW_SLOT_COUNT);
@@ -334,10 +337,12 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
                       .addAllTokens(tokens)
                       .build()));
     } catch (PhasegateException e) {
-      LOGGER.debug(
-          "Not caching a value that cannot be encoded in format={}",
-          source.cacheFormat.getName(),
-          e);
+      LOGGER
+          .atLevel(hasReportedEncodingFailure.getAndSet(true) ? Level.DEBUG : Level.WARN)
+          .setCause(e)
+          .log(
+              "Not caching a value that cannot be encoded in format={}",
+              source.cacheFormat.getName());
     }
   }
 }
