@@ -7,5 +7,6 @@
 - **Fix.** A field that a put only carries over stays written or derived as it was, as in an update.
 - **Rejected.** Never recording carried fields would let a correction change a value that a build of version 2 has written.
 - **Cost.** With three versions, a put that keeps fields of the middle one may convert the former record down once more.
-- **Not covered.** With four versions, a field that only the third carries into the second still counts as written.
+- **Failed attempt.** Taking every field of the residual for carried over. A reviewer (a model) read that this includes a field that the newest version sees in a lossy form, and has written. The next converter must also hide it.
+- **Not covered.** By reading, the digest of hidden fields omits this mark, so among three overlapping writers a put can drop it. With four versions, a field that only the third carries into the second still counts as written.
 - **Test.** `CarriedDefaultTest`.

@@ -831,6 +831,19 @@ class StarterTest {
   }
 
   @Test
+  void keepsKeyTextOfPreviousRelease() {
+    createEntryCache().put(DayOfWeek.FRIDAY, new Title("old"));
+
+    assertThat(
+            context
+                .getBean(Phasegate.class)
+                .getCache(Application.TITLE)
+                .get("keys#java.time.DayOfWeek.FRIDAY")
+                .getOrThrow())
+        .contains(new Title("old"));
+  }
+
+  @Test
   void keyClassesOfOneSimpleNameShareNoEntry() {
     createEntryCache().put(new FirstBuild.Key(1, DayOfWeek.MONDAY), new Title("first"));
 

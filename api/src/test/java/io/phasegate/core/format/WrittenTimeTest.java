@@ -27,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WrittenTimeTest {
   record Bid(Timestamp placedAt) {}
 
+  record Birthday(java.util.Date day) {}
+
   record Delivery(Date day) {}
 
   record Auction(Map<String, List<Bid>> bids) {}
@@ -91,6 +93,16 @@ class WrittenTimeTest {
     } finally {
       TimeZone.setDefault(defaultZone);
     }
+  }
+
+  @Test
+  @SuppressWarnings("JavaUtilDate")
+  void acceptsSqlDateInFieldOfItsSuperclass() {
+    Format<Birthday> format = Format.define("birthday", 1, JsonCodec.of(Birthday.class));
+    Birthday birthday = new Birthday(Date.valueOf("2027-01-10"));
+
+    assertThat(format.decode(format.encode(birthday, States.ONLY_V1, null)).day().getTime())
+        .isEqualTo(birthday.day().getTime());
   }
 
   private static Auction createAuction(Instant placedAt) {

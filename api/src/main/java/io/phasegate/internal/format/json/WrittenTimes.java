@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,20 +29,21 @@ public final class WrittenTimes {
   /** Declared fields can form a cycle. */
   private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private WrittenTimes() {}
+  private final boolean comparesDays;
 
-  /** Describes a time of {@code value} in place of which {@code decoded} has another. */
+  private WrittenTimes(boolean comparesDays) {
+    this.comparesDays = comparesDays;
+  }
+
+  /**
+   * Describes a time of {@code value} in place of which {@code decoded} has another. A {@link
+   * java.sql.Date} must keep either its instant or its day.
+   */
   public static Optional<String> findChange(Shape shape, Object value, Object decoded) {
-    Map<String, Set<Object>> written = listTimes(shape, value);
-    if (written.isEmpty()) {
-      return Optional.empty();
-    }
-    Map<String, Set<Object>> read = listTimes(shape, decoded);
-    return written.keySet().stream()
-        .filter(field -> read.containsKey(field))
-        .filter(field -> !Objects.equals(written.get(field), read.get(field)))
-        // A computed property can return the current time.
-        .filter(field -> Objects.equals(written.get(field), listTimes(shape, value).get(field)))
+    return listChangedFields(shape, value, decoded, /* comparesDays= */ false).stream()
+        .filter(
+            field ->
+                listChangedFields(shape, value, decoded, /* comparesDays= */ true).contains(field))
         .findFirst()
         .map(
             field ->
@@ -49,8 +51,27 @@ public final class WrittenTimes {
                     .formatted(field));
   }
 
-  private static Map<String, Set<Object>> listTimes(Shape shape, Object value) {
-    WrittenTimes collector = new WrittenTimes();
+  private static List<String> listChangedFields(
+      Shape shape, Object value, Object decoded, boolean comparesDays) {
+    Map<String, Set<Object>> written = listTimes(shape, value, comparesDays);
+    if (written.isEmpty()) {
+      return List.of();
+    }
+    Map<String, Set<Object>> read = listTimes(shape, decoded, comparesDays);
+    return written.keySet().stream()
+        .filter(field -> read.containsKey(field))
+        .filter(field -> !Objects.equals(written.get(field), read.get(field)))
+        // A computed property can return the current time.
+        .filter(
+            field ->
+                Objects.equals(
+                    written.get(field), listTimes(shape, value, comparesDays).get(field)))
+        .toList();
+  }
+
+  private static Map<String, Set<Object>> listTimes(
+      Shape shape, Object value, boolean comparesDays) {
+    WrittenTimes collector = new WrittenTimes(comparesDays);
     collector.collectTimes(shape, value, "");
     return collector.timesByField;
   }
@@ -89,10 +110,10 @@ public final class WrittenTimes {
 
   /** Returns null unless {@code value} is a time. */
   @SuppressWarnings("JavaUtilDate") // Applications store these types.
-  private static @Nullable Object normalizeTime(@Nullable Object value) {
+  private @Nullable Object normalizeTime(@Nullable Object value) {
     if (value instanceof Timestamp timestamp) {
       return timestamp.toInstant();
-    } else if (value instanceof java.sql.Date date) {
+    } else if (comparesDays && value instanceof java.sql.Date date) {
       return date.toLocalDate();
     } else if (value instanceof Date date) {
       return Instant.ofEpochMilli(date.getTime());

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -151,36 +152,33 @@ public final class Residuals {
   public void recordWrittenDefaults(
       Conversion down, Object sourceValue, Object targetValue, @Nullable ResidualData previous)
       throws IOException {
-    recordWrittenDefaults(down, sourceValue, targetValue, previous, /* carried= */ null);
+    recordWrittenDefaults(down, sourceValue, targetValue, previous, path -> true);
+  }
+
+  /** Selects the fields of {@code value} that its residual has, and that {@code up} hides. */
+  public Predicate<List<String>> selectHiddenPaths(Conversion up, Object value) throws IOException {
+    Set<List<String>> paths = new HashSet<>();
+    getData(up.source().number()).getFieldsList().forEach(field -> paths.add(field.getPathList()));
+    ValueNode root = new ValueNode(up.source().shape(), value);
+    return path -> FieldPaths.isCovered(path, paths) && up.samples().isHidden(root, path);
   }
 
   /**
    * The same, for a write that states only some fields of the source version.
    *
-   * @param carried if not null, {@code previous} applies only to its fields, and the application
-   *     has written all others
+   * @param isCarriedOver selects the others, to which {@code previous} applies
    */
   public void recordWrittenDefaults(
       Conversion down,
       Object sourceValue,
       Object targetValue,
       @Nullable ResidualData previous,
-      @Nullable ResidualData carried)
+      Predicate<List<String>> isCarriedOver)
       throws IOException {
-    Set<List<String>> carriedPaths = new HashSet<>();
-    if (carried != null) {
-      carried.getFieldsList().forEach(field -> carriedPaths.add(field.getPathList()));
-    }
     int version = down.source().number();
     ResidualData data = parseData(findResidual(version));
     List<WrittenDefault> defaults =
-        WrittenDefaults.listDefaults(
-            down,
-            sourceValue,
-            targetValue,
-            data,
-            previous,
-            path -> carried == null || FieldPaths.isCovered(path, carriedPaths));
+        WrittenDefaults.listDefaults(down, sourceValue, targetValue, data, previous, isCarriedOver);
     if (defaults.isEmpty()) {
       return;
     }

@@ -32,7 +32,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /** Reads an entry from a majority of its replicas, and fills it from the table after a miss. */
 public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
@@ -337,12 +336,12 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
                       .addAllTokens(tokens)
                       .build()));
     } catch (PhasegateException e) {
-      LOGGER
-          .atLevel(hasReportedEncodingFailure.getAndSet(true) ? Level.DEBUG : Level.WARN)
-          .setCause(e)
-          .log(
-              "Not caching a value that cannot be encoded in format={}",
-              source.cacheFormat.getName());
+      String message = "Not caching a value that cannot be encoded in format={}";
+      if (hasReportedEncodingFailure.getAndSet(true)) {
+        LOGGER.debug(message, source.cacheFormat.getName(), e);
+      } else {
+        LOGGER.warn(message, source.cacheFormat.getName(), e);
+      }
     }
   }
 }
