@@ -63,6 +63,7 @@ final class CommandReader {
   long epoch;
   long sessionId;
   private long clusterId;
+  private long lineageId;
   long generation;
   String omittedNodeId = "";
   String format = "";
@@ -150,6 +151,7 @@ final class CommandReader {
     epoch = 0;
     sessionId = 0;
     clusterId = 0;
+    lineageId = 0;
     generation = 0;
     omittedNodeId = "";
     format = "";
@@ -240,6 +242,8 @@ final class CommandReader {
             sessionId = input.readFixed64();
         case RequestHeader.CLUSTER_ID_FIELD_NUMBER << 3 | WIRETYPE_FIXED64 ->
             clusterId = input.readFixed64();
+        case RequestHeader.LINEAGE_ID_FIELD_NUMBER << 3 | WIRETYPE_FIXED64 ->
+            lineageId = input.readFixed64();
         default -> input.skipField(tag);
       }
     }
@@ -297,6 +301,7 @@ final class CommandReader {
         .setEpoch(epoch)
         .setSessionId(sessionId)
         .setClusterId(clusterId)
+        .setLineageId(lineageId)
         .build();
   }
 
