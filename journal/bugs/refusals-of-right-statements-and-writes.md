@@ -1,6 +1,6 @@
 # Three new refusals are wider than they must be
 
-An independent tester (a model) found these in the fixes of the merge and of column changes. All are open, and have a case in `testing/known-issues/refusals`.
+An independent tester (a model) found these in the fixes of the merge and of column changes. All are open, and have a case in `testing/known-issues`.
 Neither fix is undone, because each replaced wrong answers, and these are errors with no effect. No repair was tried.
 
 | Case | Cause | Suggested fix |

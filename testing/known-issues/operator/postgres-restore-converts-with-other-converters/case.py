@@ -13,7 +13,7 @@ def copy_database(database, source_directory, target_directory):
 
 def compute_result():
     database = Postgres()
-    start_cluster(coordinator=1, table='{type: postgres, options: {url: "jdbc:postgresql://127.0.0.1/shop?user=shop"}}')
+    start_cluster(coordinator=1, table='{type: postgres, options: {url: "jdbc:postgresql://127.0.0.1/shop?user=shop", acceptDataLoss: true}}')
     old = App("old", {"cart": [1, 1]})
     old.write_values("put", "cart", ROWS)
     old.close()

@@ -26,4 +26,4 @@ def compute_result(cluster):
     return f"failure_count={failure_count}"
 
 
-check_result("failure_count=0", compute_result)
+check_result("failure_count=0", compute_result, accepts_refusal=False)

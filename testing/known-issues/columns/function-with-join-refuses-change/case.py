@@ -26,4 +26,4 @@ def compute_result(cluster):
     return old.execute_sql("SELECT get_cents(), list_shops(), list_prices()")
 
 
-check_result('10|[{"id":1}]|[{"id":1,"cents":10}]', compute_result)
+check_result('10|[{"id":1}]|[{"id":1,"cents":10}]', compute_result, accepts_refusal=False)
